@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/audio_parity.h"
 #include "link/recovery/loss_detector.h"
 #include "link/send_rate_meter.h"
 
@@ -11,6 +12,8 @@ struct PackingRules {
   // Fill the datagram to its last byte, so that consecutive datagrams have one size and form one GSO message.
   bool splits_messages = true;
   bool allows_parity = false;
+  // If set, it receives the audio chunks that ask for parity.
+  AudioSourceList* audio_sources = nullptr;
   // A chunk that does not fit into this many bytes fits into no datagram, and is split regardless.
   size_t max_unsplit_size = 0;
   // Video with time for several retransmissions is split even without splits_messages.
@@ -20,6 +23,7 @@ struct PackingRules {
 
 struct PackedChunks {
   size_t size = 0;
+  size_t chunk_count = 0;
   // The queues hold more than fitted.
   bool is_full = false;
   // Audio other than copies.
@@ -62,8 +66,8 @@ class ChunkPacker {
  private:
   // Returns the index of its queue and its message, which is nullptr if no chunk remains.
   std::pair<size_t, StoredMessage*> find_next_chunk(Instant now, QueueMask queues);
-  void arrange_repair(Instant now, const StoredMessage& message, TransmissionKind kind, bool allows_parity,
-                      ChunkReference& chunk, PackedChunks& packed);
+  void arrange_repair(Instant now, const StoredMessage& message, TransmissionKind kind, const PackingRules& rules,
+                      const Chunk& content, ChunkReference& chunk, PackedChunks& packed);
 
   Parts parts_;
   uint32_t next_message_number_;

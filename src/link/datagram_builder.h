@@ -39,6 +39,11 @@ class DatagramBuilder {
 
   void set_path(const NetworkPath& path);
   const NetworkPath& get_path() const { return path_; }
+  NetworkPath get_stream_path(Transport stream) const {
+    NetworkPath path = path_;
+    path.transport = stream;
+    return path;
+  }
   bool is_repairable() const { return path_.transport == Transport::kUdp; }
   size_t get_max_datagram_size() const {
     return (is_repairable() ? get_parts().detector.get_path_mtu().get_packet_size() : PathMtu::kMaxPacketSize) -
@@ -67,12 +72,15 @@ class DatagramBuilder {
   OpenDatagram open_datagram(DatagramSink& sink, size_t max_size) const;
   std::optional<Transport> select_stream(Instant now, QueueMask& queues);
   void append_ack(Instant now, OpenDatagram& datagram);
+  // Returns the size of the parity that fits into space_size beside the next chunk, or nullopt if no audio can get any.
+  std::optional<size_t> prepare_audio_parity(Instant now, QueueMask queues, size_t space_size);
   void protect_chunks(Instant now, bool is_audio, Bytes chunks, const PackedChunks& packed, OpenDatagram& datagram);
   BuiltDatagram commit_datagram(Instant now, OpenDatagram& datagram, DatagramSink& sink);
 
   AckTracker& acks_;
   ChunkPacker packer_;
   ParityStreams parity_;
+  AudioParityEncoder audio_parity_;
   ConnectionId remote_id_;
   uint8_t ip_header_size_ = 0;
   bool is_ack_pending_ = false;

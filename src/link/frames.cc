@@ -8,8 +8,8 @@ namespace {
 // A fragment's offset and its message's size minus one have 12 bits each.
 static_assert(kMaxMessageSize == 1 << 12);
 
-// One byte of this unit exceeds kMaxAckDelay.
-constexpr Duration kHoldTimeUnit = 256us;
+// Set in the type byte of each extension frame but the last.
+constexpr uint8_t kHasNextExtension = 0x80;
 
 // A count has up to three bytes of 7 bits, low bits first. The high bit of a byte announces another.
 constexpr unsigned kMaxCountBits = 21;
@@ -62,9 +62,17 @@ uint8_t write_ack_frame(ByteWriter& writer, NumberFormat format, const AckFrame&
   writer.write<uint16_t>(frame.arrival_timestamp);
   write_count(writer, std::clamp<int64_t>(frame.hold_time / kHoldTimeUnit, 0, kMaxCount));
   write_ranges(writer, format, frame.received);
-  if (frame.recovered.empty()) return kHasAck;
-  write_ranges(writer, format, frame.recovered);
-  return kHasAck | kHasRecoveredRanges;
+  uint8_t flags = kHasAck;
+  if (!frame.recovered.empty()) {
+    write_ranges(writer, format, frame.recovered);
+    flags |= kHasRecoveredRanges;
+  }
+  // The ages are optional, so they leave most of the room to the chunks.
+  if (frame.arrival_ages.empty() || writer.get_remaining_size() < 4 * frame.arrival_ages.size()) return flags;
+  writer.write<uint8_t>(static_cast<uint8_t>(ExtensionType::kArrivalAges));
+  write_count(writer, frame.arrival_ages.size());
+  writer.write_bytes(frame.arrival_ages);
+  return flags | kHasExtensions;
 }
 
 void read_ack_frame(ByteReader& reader, NumberFormat format, uint8_t flags, uint64_t next_number, AckFrame& frame) {
@@ -72,6 +80,16 @@ void read_ack_frame(ByteReader& reader, NumberFormat format, uint8_t flags, uint
   frame.hold_time = static_cast<int64_t>(read_count(reader)) * kHoldTimeUnit;
   read_ranges(reader, format, next_number, frame.received);
   if ((flags & kHasRecoveredRanges) != 0) read_ranges(reader, format, next_number, frame.recovered);
+}
+
+void read_extension_frames(ByteReader& reader, AckFrame& frame) {
+  for (bool has_next = true; has_next && reader.is_valid();) {
+    const auto type = reader.read<uint8_t>();
+    const Bytes content = reader.read_bytes(read_count(reader));
+    has_next = (type & kHasNextExtension) != 0;
+    if (static_cast<ExtensionType>(type & ~kHasNextExtension) == ExtensionType::kArrivalAges)
+      frame.arrival_ages = content;
+  }
 }
 
 void write_parity_header(ByteWriter& writer, const ParityFrame& frame) {

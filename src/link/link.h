@@ -1,8 +1,8 @@
 // One hop, in both directions, after its handshake. Trunks and access links share this class.
 #pragma once
 
+#include "link/audio_parity.h"
 #include "link/link_sender.h"
-#include "link/parity_decoder.h"
 #include "link/reassembler.h"
 
 namespace wovenline {
@@ -20,6 +20,12 @@ class Link : public LinkSender {
                                  Duration socket_delay = {});
   // Runs the timers and sends what is due.
   void poll(Instant now, DatagramSink& sink);
+  // Of the sending and the receiving direction, for a link whose first_number is 0.
+  std::array<DatagramCounts, 2> get_datagram_counts() const {
+    return {{{get_detector().get_first_unreported_number(), get_detector().get_total_delivered_count()},
+             {get_acks().get_expected_number(), received_count_}}};
+  }
+  const RoundTripEstimator& get_round_trip() const { return get_detector().get_round_trip(); }
   // Loads the heap blocks that receive_datagram reads into the cache.
   void prefetch_receive_storage() const;
 
@@ -28,12 +34,15 @@ class Link : public LinkSender {
   void announce_messages(Bytes chunks, MessageHandler& handler) const;
   ParityDecoder& get_decoder(uint16_t symbol_number);
   bool deliver_recovered_symbols(Instant now, MessageHandler& handler);
+  bool recover_audio(Instant now, uint64_t number, const AudioParityFrame& frame, MessageHandler& handler);
 
   LinkKind kind_;
+  uint64_t received_count_ = 0;
   DatagramCipher cipher_;
   Reassembler reassembler_;
-  // Exists while protected datagrams arrive.
+  // Each exists while its sources arrive.
   std::unique_ptr<ParityDecoder> decoder_;
+  std::unique_ptr<AudioParityDecoder> audio_decoder_;
 };
 
 }  // namespace wovenline

@@ -16,7 +16,6 @@ class LinkPacers {
     total_.record_sent_bytes(std::exchange(decision.external_bytes, 0));
     total_.limit_debt(decision.max_debt_bytes);
     if (DataRate rate = decision.optional_traffic_rate; rate > DataRate() || optional_.is_active()) {
-      if (rate > DataRate()) rate = std::max(rate, min_optional_rate_);
       optional_.set_rate(now, rate, std::max(rate.get_bytes_in(kMaxBurst), decision.optional_burst_bytes));
       optional_.limit_debt(2 * PathMtu::kMaxPacketSize + rate.get_bytes_in(kMaxOptionalDebt));
     }
@@ -24,13 +23,6 @@ class LinkPacers {
       padding_.set_rate(now, allows_padding ? rate : DataRate(), rate.get_bytes_in(kMaxBurst));
     }
   }
-
-  // Until finish_frame, optional_traffic_rate is at least what sends backlog_size well within slack.
-  void fit_frame(size_t backlog_size, Duration slack) {
-    min_optional_rate_ = std::max(
-        min_optional_rate_, DataRate::from_bytes(static_cast<double>(backlog_size), std::max(slack * 2 / 3, 1us)));
-  }
-  void finish_frame() { min_optional_rate_ = {}; }
 
   void record_sent_bytes(size_t size) {
     total_.record_sent_bytes(size);
@@ -59,7 +51,6 @@ class LinkPacers {
   Pacer total_;
   Pacer optional_;
   Pacer padding_;
-  DataRate min_optional_rate_;
 };
 
 }  // namespace wovenline

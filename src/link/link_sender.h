@@ -31,6 +31,8 @@ class LinkSender {
   Instant get_last_receive_time() const { return liveness_.get_last_arrival_time(); }
   // Makes the next poll send a datagram that the peer acknowledges at once.
   void request_probe(Instant now) { liveness_.request_probe(now); }
+  // Makes the next poll send an acknowledgement that would otherwise wait for other traffic.
+  void expedite_ack(Instant now) { acks_.expedite_ack(now); }
   // A background link repeats unanswered probes slowly, so that thousands of them cannot sustain a congestion.
   void set_background(bool is_background) { liveness_.set_background(is_background); }
   // While this is false, a gap is reported once, since no deadline depends on its repair. The default is true.
@@ -46,6 +48,8 @@ class LinkSender {
   Priority get_priority_limit() const { return decision_.rate.priority_limit; }
   // Cheap; the loss in the newest acknowledgements, which reveals a collapse of capacity at once.
   double get_instant_loss_fraction() const { return detector_.get_loss().get_instant_loss_fraction(); }
+  // Increments modulo 256 when the base layer needs a key frame because of RateDecision::discards_broken_video.
+  uint8_t get_video_expiry_counter() const { return video_expiry_counter_; }
   LinkStatistics get_statistics() const;
   const NetworkPath& get_path() const { return builder_.get_path(); }
   LinkPolicy& get_policy() const { return *policy_; }
@@ -59,8 +63,9 @@ class LinkSender {
     builder_.prefetch_key();
     acks_.prefetch_window();
     detector_.prefetch_next_records(std::min<size_t>(queue_.get_chunk_count(), 64));
-    tracker_.prefetch_oldest_fragment();
   }
+  // The same for get_next_timeout and acknowledgements.
+  void prefetch_repair_storage() const { tracker_.prefetch_schedule(); }
 
  protected:
   LinkSender(const LinkConfig& config, const LinkSession& session, std::unique_ptr<LinkPolicy> policy, Instant now,
@@ -96,8 +101,9 @@ class LinkSender {
   void visit_messages(Instant now, bool hands_over, const MessageVisitor& visitor);
 
   bool can_wait_for_audio(Instant time) const;
-  bool is_window_full(Instant now) const;
-  bool is_byte_window_full(Instant now) const;
+  bool is_feedback_late(Instant now) const;
+  // The queues that the in-flight bounds let send.
+  QueueMask get_window_queues(Instant now) const;
   bool is_mtu_probe_due(Instant now) const;
   Instant get_ack_time() const;
   Instant get_pacer_ready_time(QueueMask queues) const { return pacers_.get_ready_time(queues, decision_.rate); }
@@ -105,6 +111,7 @@ class LinkSender {
   QueueMask get_permitted_queues(Instant now) const;
   QueueMask get_audio_parity_queues() const;
 
+  void discard_broken_video(Instant now);
   void flush_queues(Instant now, DatagramSink& sink);
   bool send_next_datagram(Instant now, DatagramSink& sink);
   void send_chunks(Instant now, QueueMask queues, DatagramSink& sink);
@@ -117,8 +124,6 @@ class LinkSender {
   Instant last_media_time_ = kDistantPast;
   // When the backlog last exceeded RateDecision::max_window_backlog_bytes.
   Instant large_backlog_time_ = kDistantPast;
-  // As of the newest video message.
-  bool is_video_deferrable_ = false;
   // When audio that does not wait was last offered, and when more is expected.
   Instant last_audio_time_ = kDistantPast;
   Instant next_audio_time_ = kNever;
@@ -153,6 +158,9 @@ class LinkSender {
   DatagramBuilder builder_;
   // The datagrams below this number hold only messages that were handed over to another link.
   uint64_t handover_end_number_ = 0;
+  // When video_expiry_counter_ last changed.
+  Instant video_expiry_time_ = kDistantPast;
+  uint8_t video_expiry_counter_ = 0;
 };
 
 }  // namespace wovenline

@@ -43,6 +43,8 @@ struct MessageOptions {
   bool deferrable = false;
   // The message also travels on another route. It is retransmitted, but never copied, and earns no repair credit.
   bool is_duplicate = false;
+  // The message is the original of such a duplicate, which stands in for its redundancy under light loss.
+  bool has_duplicate = false;
   // More of the same video frame may follow. The frame leaves in one batch, kFramePartGap after its last part and at
   // most kMaxFrameWait after its first, or earlier with other traffic.
   bool is_frame_part = false;
@@ -67,6 +69,12 @@ class MessageHandler {
 };
 
 enum class ReceiveResult : uint8_t { kAccepted, kDuplicate, kUnauthentic, kMalformed };
+
+// The datagrams of one direction whose fate is known. Unlike the estimates for repair, they include outages.
+struct DatagramCounts {
+  uint64_t total = 0;
+  uint64_t delivered = 0;
+};
 
 // Describes the sending direction. Rates are in IP bytes.
 struct LinkStatistics : LinkCounters {

@@ -23,6 +23,7 @@ struct StoredMessage {
   TrafficClass traffic_class = TrafficClass::kControl;
   uint8_t hops_ahead = 0;
   bool is_duplicate = false;
+  bool has_duplicate = false;
   bool is_handed_over = false;
 
   Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
@@ -65,7 +66,7 @@ class MessageLog {
   // They stay valid until expiry_time, or until their segment has no unacknowledged bytes.
   uint64_t reserve_bytes(Instant now, size_t size, Instant expiry_time, bool is_essential) {
     if (is_nearly_full()) remove_expired_segments(now);
-    if ((size > free_size_ && !add_segment(now)) || (is_nearly_full() && !is_essential)) return kNoPosition;
+    if ((size > free_size_ && !add_segment(now, size)) || (is_nearly_full() && !is_essential)) return kNoPosition;
     Instant& segment_expiry_time = segments_[segments_.get_end_index() - 1].expiry_time;
     segment_expiry_time = std::max(segment_expiry_time, expiry_time);
     return (segments_.get_end_index() << segment_shift_) - std::exchange(free_size_, free_size_ - size);
@@ -84,11 +85,13 @@ class MessageLog {
     return segments_.contains(index) && segments_[index].bytes ? get_bytes(offset) : nullptr;
   }
   uint8_t* get_bytes(uint64_t offset) const {
-    return &segments_[offset >> segment_shift_].bytes[offset & ((uint64_t{1} << segment_shift_) - 1)];
+    const Segment& segment = segments_[offset >> segment_shift_];
+    return &segment.bytes[(offset & ((uint64_t{1} << segment_shift_) - 1)) - segment.skipped_size];
   }
 
   // Call after writing size bytes. The log has left the cache since its last use, and stores that miss stall the CPU.
   void prefetch_ahead(size_t size) const {
+    if (segments_[segments_.get_end_index() - 1].skipped_size > 0) return;
     const size_t segment_size = size_t{1} << segment_shift_;
     const size_t next_size = kPrefetchDistance - std::min(free_size_, kPrefetchDistance);
     const size_t next_part_size = std::min(size, next_size);
@@ -98,7 +101,7 @@ class MessageLog {
     if (!spare_segments_.empty()) prefetch_bytes(&spare_segments_.back()[next_size - next_part_size], next_part_size);
   }
 
-  size_t get_allocated_size() const { return (used_segment_count_ + spare_segments_.size()) << segment_shift_; }
+  size_t get_allocated_size() const;
   void release_expired_segments(Instant now);
 
  private:
@@ -108,12 +111,14 @@ class MessageLog {
     Instant expiry_time;
     // Plus one for the last segment, which is still being written.
     int32_t unacknowledged_bytes = 1;
+    // The start of the segment's offsets has no memory.
+    uint32_t skipped_size = 0;
   };
 
   static constexpr size_t kPrefetchDistance = 3072;
 
   bool is_nearly_full() const { return used_segment_count_ > max_segment_count_ / 4 * 3; }
-  bool add_segment(Instant now);
+  bool add_segment(Instant now, size_t first_record_size);
   void release_segment(Segment& segment);
   void remove_expired_segments(Instant time);
 
@@ -125,6 +130,7 @@ class MessageLog {
   RingBuffer<Segment> segments_;
   // Released memory, which absorbs the variation of the rate without the allocator.
   std::vector<std::unique_ptr<uint8_t[]>> spare_segments_;
+  std::vector<std::unique_ptr<uint8_t[]>> spare_short_segments_;
 };
 
 // The links of one worker share a store, which must outlive them. One thread at a time may use it.
@@ -145,8 +151,14 @@ class MessageStore {
     const uint64_t offset = log.reserve_bytes(now, record_size, expiry_time, !is_video(traffic_class));
     if (offset == kNoPosition) return kNoPosition;
     uint8_t* bytes = log.get_bytes(offset);
-    new (bytes) StoredMessage{
-        expiry_time, 0, size, options.priority.value_or(0), traffic_class, options.hops_ahead, options.is_duplicate};
+    new (bytes) StoredMessage{expiry_time,
+                              0,
+                              size,
+                              options.priority.value_or(0),
+                              traffic_class,
+                              options.hops_ahead,
+                              options.is_duplicate,
+                              options.has_duplicate};
     std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), bytes + sizeof(StoredMessage)));
     log.add_unacknowledged_bytes(offset, size);
     log.prefetch_ahead(record_size);

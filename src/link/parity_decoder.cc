@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/datagram.h"
 #include "link/parity_code.h"
 
 namespace wovenline {
@@ -17,9 +16,10 @@ constexpr uint64_t kSymbolNumberOffset = 1 << 16;
 
 }  // namespace
 
-ParityDecoder::ParityDecoder(LinkKind kind, uint16_t first_symbol_number)
+ParityDecoder::ParityDecoder(size_t interleaving_depth, size_t max_symbol_size, uint16_t first_symbol_number)
     : symbols_(kSymbolNumberOffset + first_symbol_number - kMaxParitySpan),
-      max_capacity_(kStoredBlockSetCount * get_max_interleaving_depth(kind) * kMaxParitySpan) {}
+      max_capacity_(kStoredBlockSetCount * interleaving_depth * kMaxParitySpan),
+      max_symbol_size_(max_symbol_size) {}
 
 void ParityDecoder::Equation::eliminate_pivot_of(Equation& other) {
   if (!has_term(other.pivot) || data.empty() || other.data.empty()) return;
@@ -34,16 +34,16 @@ void ParityDecoder::Equation::eliminate_pivot_of(Equation& other) {
 uint64_t ParityDecoder::expand_symbol_number(uint16_t symbol_number) {
   const uint64_t end_number = symbols_.get_end_index();
   const uint64_t number = expand_number(symbol_number, end_number);
-  if (number < end_number) capacity_ = std::clamp(2 * (end_number - number), capacity_, max_capacity_);
+  if (number < end_number) capacity_ = std::clamp<uint64_t>(2 * (end_number - number), capacity_, max_capacity_);
   return number;
 }
 
-void ParityDecoder::add_source(Instant now, uint16_t symbol_number, uint64_t packet_number, Bytes chunks) {
+void ParityDecoder::add_source(Instant now, uint16_t symbol_number, PooledBuffer bytes) {
   const uint64_t number = expand_symbol_number(symbol_number);
   const bool is_reordered = number < symbols_.get_end_index();
   extend_symbols(now, number + 1);
   if (!symbols_.contains(number) || !symbols_[number].bytes.empty()) return;
-  const PooledBuffer& symbol = symbols_[number].bytes = make_source_symbol(packet_number, chunks);
+  const PooledBuffer& symbol = symbols_[number].bytes = std::move(bytes);
   if (!is_reordered) return;
 
   for (Equation& equation : equations_) {
@@ -70,7 +70,7 @@ void ParityDecoder::add_parity(Instant now, const ParityFrame& frame) {
   while (first_missing < end && !symbols_[first_missing].bytes.empty()) ++first_missing;
   if (first_missing == end) return;
 
-  Equation equation{.pivot = first_missing, .end_number = end, .data = PooledBuffer(kMaxDatagramSize)};
+  Equation equation{.pivot = first_missing, .end_number = end, .data = PooledBuffer(max_symbol_size_)};
   const MutableBytes data = equation.data.get_bytes();
   std::fill(std::copy(frame.data.begin(), frame.data.end(), data.begin()), data.end(), 0);
   for (uint64_t number = begin; number < end; ++number) {
@@ -99,7 +99,7 @@ void ParityDecoder::collect_solutions() {
         std::count(equation.coefficients.begin(), equation.coefficients.end(), 0) != kMaxEquationSpan - 1) {
       continue;
     }
-    PooledBuffer& symbol = symbols_[equation.pivot].bytes = PooledBuffer(kMaxDatagramSize);
+    PooledBuffer& symbol = symbols_[equation.pivot].bytes = PooledBuffer(max_symbol_size_);
     std::fill_n(symbol.data(), symbol.size(), 0);
     add_scaled_bytes(symbol.get_bytes(), equation.data.get_bytes(),
                      divide_elements(1, equation.get_coefficient(equation.pivot)));
@@ -110,10 +110,13 @@ void ParityDecoder::collect_solutions() {
 }
 
 std::optional<Bytes> ParityDecoder::take_recovered_symbol() {
-  if (recovered_numbers_.empty()) return std::nullopt;
-  const uint64_t number = recovered_numbers_.back();
-  recovered_numbers_.pop_back();
-  return symbols_[number].bytes.get_bytes();
+  while (!recovered_numbers_.empty()) {
+    const uint64_t number = recovered_numbers_.back();
+    recovered_numbers_.pop_back();
+    // A later source of the same datagram may have displaced it.
+    if (symbols_.contains(number)) return symbols_[number].bytes.get_bytes();
+  }
+  return std::nullopt;
 }
 
 void ParityDecoder::extend_symbols(Instant now, uint64_t end_number) {

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "link/frames.h"
-#include "link/link_config.h"
 #include "link/pooled_buffer.h"
 #include "link/ring_buffer.h"
 
@@ -13,9 +12,9 @@ namespace wovenline {
 // encoders.
 class ParityDecoder {
  public:
-  ParityDecoder(LinkKind kind, uint16_t first_symbol_number);
+  ParityDecoder(size_t interleaving_depth, size_t max_symbol_size, uint16_t first_symbol_number);
 
-  void add_source(Instant now, uint16_t symbol_number, uint64_t packet_number, Bytes chunks);
+  void add_source(Instant now, uint16_t symbol_number, PooledBuffer bytes);
   void add_parity(Instant now, const ParityFrame& frame);
   // Returns a symbol that the calls above recovered, valid until their next call.
   std::optional<Bytes> take_recovered_symbol();
@@ -58,6 +57,7 @@ class ParityDecoder {
   // symbols_ holds this many numbers. It grows with the encoder's interleaving, up to max_capacity_.
   size_t capacity_ = kMaxEquationSpan;
   size_t max_capacity_;
+  size_t max_symbol_size_;
   std::vector<Equation> equations_;
   std::vector<uint64_t> recovered_numbers_;
 };

@@ -8,9 +8,10 @@ namespace wovenline {
 // Bounds repair in proportion to the original traffic, so that loss cannot multiply a link's rate.
 class RepairBudget {
  public:
-  // Control and audio may need six copies. Video needs 0.43 of its bytes at 30% loss, before any redundancy.
-  void add_credit(TrafficClass traffic_class, size_t original_size) {
-    get_account(traffic_class).earned += static_cast<double>(original_size * (is_video(traffic_class) ? 1 : 8));
+  // Control and audio may need six copies. See RepairDecision::video_budget_factor.
+  void add_credit(TrafficClass traffic_class, size_t original_size, size_t video_budget_factor = 1) {
+    get_account(traffic_class).earned +=
+        static_cast<double>(original_size * (is_video(traffic_class) ? video_budget_factor : 8));
   }
   // These return false, and charge nothing, if the budget is exhausted.
   bool charge_retransmission(TrafficClass traffic_class, size_t size) { return charge_bytes(traffic_class, size, 0); }

@@ -36,6 +36,8 @@ constexpr size_t get_queue_index(TrafficClass traffic_class, Priority priority, 
 inline constexpr QueueMask kUpperVideoQueues =
     1 << get_queue_index(TrafficClass::kVideo1, kNoPriorityLimit, TransmissionKind::kOriginal) |
     1 << get_queue_index(TrafficClass::kVideo2, kNoPriorityLimit, TransmissionKind::kOriginal);
+inline constexpr QueueMask kOriginalVideoQueues =
+    kUpperVideoQueues | 1 << get_queue_index(TrafficClass::kVideo0, kNoPriorityLimit, TransmissionKind::kOriginal);
 
 constexpr TransmissionKind get_transmission_kind(size_t queue_index) {
   return static_cast<TransmissionKind>(queue_index % kTransmissionKindCount);
@@ -99,6 +101,24 @@ class SendQueue {
         pop_chunk(queue_index);
         if (!is_removed(chunk)) push_chunk(queue_index, chunk);
       }
+    }
+  }
+
+  // Loads the first messages into the cache. Those that have waited for a later pass have left it.
+  void prefetch_messages(QueueMask queues) const {
+    // More than the usual frame of all layers.
+    constexpr size_t kMaxSize = 12'000;
+    size_t total_size = 0;
+    for (queues &= occupied_queues_; queues != 0 && total_size < kMaxSize; queues &= queues - 1) {
+      const uint32_t tail_index = lists_[std::countr_zero(queues)].tail_index;
+      uint32_t index = tail_index;
+      do {
+        index = store_.get_node(index).next_index;
+        const ChunkReference& chunk = store_.get_node(index).chunk;
+        if (const StoredMessage* message = store_.find_message(chunk.position))
+          prefetch_bytes(message, sizeof *message + chunk.offset + chunk.size);
+        total_size += chunk.size;
+      } while (index != tail_index && total_size < kMaxSize);
     }
   }
 

@@ -1,5 +1,5 @@
 // The estimator alone, against a model of one lane without a queue.
-#include "link/rate/capacity_estimator.h"
+#include "link/rate/trunk/capacity_estimator.h"
 
 #include <gtest/gtest.h>
 
@@ -61,43 +61,53 @@ void report_delivery(Instant now, LanePool& pool, DataRate send_rate, DataRate d
   pool.add_report(now, 1, {.samples = {sample}});
 }
 
-// The path loses 80% until the estimator has taken that for random. The lanes then send copies.
-DataRate find_capacity_after_severe_loss(DataRate policed_rate, double later_loss_fraction) {
+struct SevereLossResult {
+  DataRate capacity;
+  // After the verdict.
+  DataRate max_capacity;
+  int paced_update_count = 0;
+};
+
+// The path loses 80% until the estimator has taken that for random. Unpaced lanes then send copies.
+SevereLossResult run_severe_loss(DataRate known_capacity, DataRate policed_rate, double later_loss_fraction) {
   CapacityEstimator estimator;
   LanePool pool;
-  estimator.adopt_capacity(Instant{10s}, kAudioRate * 2);
+  estimator.adopt_capacity(Instant{10s}, known_capacity);
+  SevereLossResult result;
+  bool has_verdict = false;
   for (Instant now{10s}; now < Instant{14s}; now += kTrunkReportInterval) {
-    const bool has_verdict = estimator.get_lossy_path_time() != kDistantPast;
-    if (has_verdict && estimator.get_capacity() > DataRate()) break;
-    const DataRate send_rate = kAudioRate * (has_verdict && !estimator.is_backing_off() ? 7 : 1.5);
+    const bool is_paced = estimator.get_send_rate() > DataRate();
+    has_verdict = has_verdict || (!is_paced && estimator.get_path_loss() > 0.7);
+    const DataRate send_rate = std::max(kAudioRate * (has_verdict && !is_paced ? 7 : 1.5), estimator.get_send_rate());
     report_delivery(now, pool, send_rate,
                     std::min(send_rate * (has_verdict ? 1 - later_loss_fraction : 0.2), policed_rate));
     estimator.update_estimate(now, pool, {kAudioRate, kUnpacedRate, 80ms});
+    if (has_verdict) result.max_capacity = std::max(result.max_capacity, estimator.get_capacity());
+    result.paced_update_count += is_paced && has_verdict ? 1 : 0;
   }
-  EXPECT_NE(estimator.get_lossy_path_time(), kDistantPast);
-  return estimator.get_capacity();
+  EXPECT_TRUE(has_verdict);
+  result.capacity = estimator.get_capacity();
+  return result;
 }
 
 TEST(CapacityEstimatorTest, OverflowThatWasTakenForSevereLossIsTestedAgain) {
-  EXPECT_NEAR(find_capacity_after_severe_loss(kAudioRate * 1.2, 0) / kAudioRate, 1.35, 0.2);
+  EXPECT_NEAR(run_severe_loss(kAudioRate * 2, kAudioRate * 1.2, 0).capacity / kAudioRate, 1.35, 0.2);
 }
 
 TEST(CapacityEstimatorTest, SevereRandomLossPassesItsSecondTest) {
-  EXPECT_EQ(find_capacity_after_severe_loss(kAudioRate * 10, 0.8), DataRate());
+  EXPECT_EQ(run_severe_loss(kAudioRate * 2, kAudioRate * 10, 0.8).max_capacity, DataRate());
 }
 
+// Pacing interrupts the copies of audio.
 TEST(CapacityEstimatorTest, SevereRandomLossWithoutAKnownBottleneckIsTestedOnce) {
-  CapacityEstimator estimator;
+  EXPECT_EQ(run_severe_loss({}, kAudioRate * 10, 0.8).paced_update_count, 0);
+}
+
+TEST(LanePoolTest, LaneWhoseFlowsHaveLeftOffersNoMedia) {
   LanePool pool;
-  for (Instant now{10s}; now < Instant{14s}; now += kTrunkReportInterval) {
-    const bool has_verdict = estimator.get_lossy_path_time() != kDistantPast;
-    // A backoff interrupts the copies of audio, and may find a false bottleneck.
-    ASSERT_FALSE(has_verdict && estimator.is_backing_off());
-    const DataRate send_rate = kAudioRate * (has_verdict ? 7 : 1.5);
-    report_delivery(now, pool, send_rate, send_rate * 0.2);
-    estimator.update_estimate(now, pool, {kAudioRate, kUnpacedRate, 80ms});
-  }
-  EXPECT_NE(estimator.get_lossy_path_time(), kDistantPast);
+  pool.add_report(Instant{10s}, 1, {.offered_rates = {{0, kAudioRate}}});
+  pool.add_report(Instant{10100ms}, 1, {.offered_rates = PriorityRateMeter().list_rates()});
+  EXPECT_EQ(pool.sum_load().offered.get_rate_below(kNoPriorityLimit), DataRate());
 }
 
 TEST(CapacityEstimatorTest, CapacityRisesToWhatArrivesWithoutAProbe) {

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "link/chain_helpers.h"
-#include "link/rate/access_policy.h"
+#include "link/rate/access/access_policy.h"
 
 namespace wovenline {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "common/random.h"
 #include "link/link.h"
 
@@ -31,6 +33,21 @@ TEST(MessageStoreTest, FindsEachMessageUntilItExpiresAndNeverAnotherOne) {
     overwritten_count += message == nullptr ? 1 : 0;
   }
   EXPECT_GT(overwritten_count, 1000);
+}
+
+TEST(MessageStoreTest, AudioOfOneCallerNeedsLessThanOneFullSegment) {
+  MessageStore store(8 << 20);
+  std::deque<std::pair<MessagePosition, ByteVector>> in_flight;
+  for (int index = 0; index < 500; ++index) {
+    const ByteVector bytes(160, static_cast<uint8_t>(index));
+    in_flight.emplace_back(append_bytes(store, Instant(index * 20ms), 400ms, bytes), bytes);
+    if (in_flight.size() < 5) continue;
+    const auto& [position, expected] = in_flight.front();
+    ASSERT_TRUE(std::ranges::equal(store.find_message(position)->get_bytes(), expected));
+    store.release_bytes(position, expected.size());
+    in_flight.pop_front();
+    ASSERT_LE(store.get_allocated_size(), 4096);
+  }
 }
 
 TEST(MessageStoreTest, LongLivedMessagesDoNotPinMediaAndIdleMemoryIsFreed) {

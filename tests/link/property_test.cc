@@ -58,7 +58,7 @@ TEST_P(ParityRoundTrip, RecoversOnlyCorrectSymbolsUnderLossAndReordering) {
   RepairBudget budget;
   uint64_t next_symbol_number = 65'000;
   ParityEncoder encoder(LinkKind::kTrunk, GetParam().first, TrafficClass::kVideo0, next_symbol_number, budget);
-  ParityDecoder decoder(LinkKind::kTrunk, 65'000);
+  ParityDecoder decoder(get_max_interleaving_depth(LinkKind::kTrunk), kMaxDatagramSize, 65'000);
   std::map<uint64_t, ByteVector> missing;
   std::vector<ByteVector> sources;
   std::multimap<uint64_t, std::function<void()>> deliveries;
@@ -74,7 +74,9 @@ TEST_P(ParityRoundTrip, RecoversOnlyCorrectSymbolsUnderLossAndReordering) {
     const ByteVector& source = sources.emplace_back(draw_bytes(random, 1 + random.draw_below(1400)));
     budget.add_credit(TrafficClass::kVideo0, 1400);
     const uint64_t symbol_number = encoder.add_symbol(now, step, source, 1000, now + 150ms);
-    if (!transmit([&, now, step, symbol_number] { decoder.add_source(now, symbol_number, step, sources[step]); })) {
+    if (!transmit([&, now, step, symbol_number] {
+          decoder.add_source(now, symbol_number, make_source_symbol(step, sources[step]));
+        })) {
       missing[step] = source;
       ++lost_count;
     }
@@ -113,7 +115,7 @@ INSTANTIATE_TEST_SUITE_P(Modes, ParityRoundTrip,
 TEST(ParityDecoderTest, ArbitraryFramesNeverCrashIt) {
   Random random(3);
   for (const LinkKind kind : {LinkKind::kAccess, LinkKind::kTrunk}) {
-    ParityDecoder decoder(kind, 0);
+    ParityDecoder decoder(get_max_interleaving_depth(kind), kMaxDatagramSize, 0);
     Instant now;
     uint16_t base_number = 0;
     size_t recovered_count = 0;
@@ -123,7 +125,7 @@ TEST(ParityDecoderTest, ArbitraryFramesNeverCrashIt) {
       const uint16_t number = base_number - random.draw_below(random.draw_chance(0.1) ? 3000 : 100);
       const ByteVector bytes = draw_bytes(random, 5 + random.draw_below(100));
       if (random.draw_chance(0.6)) {
-        decoder.add_source(now, number, step, bytes);
+        decoder.add_source(now, number, make_source_symbol(step, bytes));
       } else {
         decoder.add_parity(now, {number, static_cast<uint8_t>(1 + random.draw_below(kMaxParitySpan)),
                                  static_cast<uint8_t>(random.draw_below(kParityRowCount)), bytes});

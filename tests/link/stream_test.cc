@@ -1,6 +1,6 @@
 // A caller's link over TLS. The chain has no TCP: a datagram that its filter drops stands for one that TCP holds back.
 #include "link/chain_helpers.h"
-#include "link/rate/access_policy.h"
+#include "link/rate/access/access_policy.h"
 
 namespace wovenline {
 namespace {

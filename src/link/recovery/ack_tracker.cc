@@ -54,7 +54,9 @@ void collect_ranges(const SequenceWindow& window, uint64_t required_floor, uint6
 AckTracker::AckTracker(LinkKind kind, uint64_t first_number)
     : format_(kind),
       received_(first_number, kind == LinkKind::kTrunk ? kTrunkWindowCapacity : kAccessWindowCapacity),
-      prompt_delay_(kind == LinkKind::kTrunk ? kTrunkPromptDelay : Duration::zero()) {
+      prompt_delay_(kind == LinkKind::kTrunk ? kTrunkPromptDelay : Duration::zero()),
+      reported_end_(first_number),
+      reports_arrivals_(kind == LinkKind::kAccess) {
   lowest_reported_.fill(first_number);
   checkpoint_numbers_.fill(first_number);
 }
@@ -69,6 +71,8 @@ void AckTracker::record_datagram(Instant now, uint64_t number, uint8_t flags) {
     largest_arrival_time_ = now;
     schedule_silence_report(now);
   }
+  if (reports_arrivals_ && number + kMaxArrivalCount >= received_.get_end())
+    arrival_timestamps_[number % kMaxArrivalCount] = static_cast<uint16_t>(now.time_since_epoch() / kHoldTimeUnit);
   ++unreported_count_;
   if ((flags & kAckEliciting) == 0) return;
 
@@ -107,10 +111,26 @@ void AckTracker::schedule_silence_report(Instant now) {
   silence_report_time_ = time < silence_report_end_time_ ? time : kNever;
 }
 
+// A datagram that the largest has overtaken has a negative age, which wraps to an unknown one.
+Bytes AckTracker::list_arrival_ages(MutableBytes ages) {
+  const uint64_t largest = received_.get_end() - 1;
+  const uint64_t first = std::min(std::exchange(reported_end_, received_.get_end()), largest);
+  ages = ages.first(std::min<uint64_t>(largest - first, ages.size()));
+  for (size_t index = 0; index < ages.size(); ++index) {
+    const uint64_t number = largest - 1 - index;
+    const uint16_t age =
+        arrival_timestamps_[largest % kMaxArrivalCount] - arrival_timestamps_[number % kMaxArrivalCount];
+    ages[index] = received_.is_new(number) ? kUnknownArrivalAge : std::min<uint16_t>(age, kUnknownArrivalAge);
+  }
+  return ages;
+}
+
 uint8_t AckTracker::write_ack(Instant now, const LossEstimator& loss, ByteWriter& writer) {
   AckFrame frame;
   frame.arrival_timestamp = static_cast<uint16_t>(largest_arrival_time_.time_since_epoch() / kArrivalTimeUnit);
   frame.hold_time = now - largest_arrival_time_;
+  std::array<uint8_t, kMaxArrivalCount - 1> ages;
+  if (reports_arrivals_) frame.arrival_ages = list_arrival_ages(ages);
   const uint64_t required_floor = *std::min_element(lowest_reported_.begin(), lowest_reported_.end());
   if (now - checkpoint_time_ >= kCheckpointInterval) {
     checkpoint_numbers_ = {checkpoint_numbers_[1], received_.get_end()};

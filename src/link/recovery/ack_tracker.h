@@ -32,6 +32,9 @@ class AckTracker {
   }
   bool is_deferring() const { return is_deferring_; }
 
+  void expedite_ack(Instant now) {
+    if (ack_time_ != kNever) ack_time_ = std::min(ack_time_, now);
+  }
   // When an acknowledgement must be sent even without other traffic. A redundant one reports no new datagram.
   Instant get_ack_time(bool includes_redundant) const {
     return includes_redundant && !is_deferring_ ? std::min({ack_time_, repeat_time_, silence_report_time_}) : ack_time_;
@@ -47,6 +50,10 @@ class AckTracker {
   // Each acknowledgement repeats what its last 8 predecessors reported: at 30% loss, 2 in 100,000 reports are lost.
   static constexpr size_t kRedundantAckCount = 8;
 
+  // An acknowledgement follows at least this often.
+  static constexpr size_t kMaxArrivalCount = 32;
+
+  Bytes list_arrival_ages(MutableBytes ages);
   void schedule_prompt_ack(Instant now);
   bool carries_media() const;
   void record_silence(Instant now);
@@ -58,6 +65,11 @@ class AckTracker {
   std::optional<SequenceWindow> recovered_;
   Duration prompt_delay_;
   Instant largest_arrival_time_;
+  // On access links, by number modulo the size: the arrivals, in kHoldTimeUnit modulo 2^16.
+  std::array<uint16_t, kMaxArrivalCount> arrival_timestamps_{};
+  // The expected number at the last acknowledgement.
+  uint64_t reported_end_;
+  bool reports_arrivals_;
   Instant ack_time_ = kNever;
   Instant repeat_time_ = kNever;
   Instant last_gap_time_ = kDistantPast;

@@ -30,7 +30,7 @@ struct SentDatagram {
 // reorder window has passed, as in RACK (RFC 8985). It passes the outcomes to the repair tracker and the estimators.
 class LossDetector {
  public:
-  LossDetector(Instant now, const LinkSession& session, RepairTracker& tracker);
+  LossDetector(Instant now, LinkKind kind, const LinkSession& session, RepairTracker& tracker);
 
   uint64_t get_next_number() const { return sent_.get_end_index(); }
   // Call for each chunk of the next datagram, and then record_datagram.
@@ -64,6 +64,7 @@ class LossDetector {
   }
 
   // The datagrams after the newest acknowledged one are numbered from this to get_next_number().
+  uint64_t get_total_delivered_count() const { return loss_.get_delivered_count() + delivered_count_; }
   uint64_t get_first_unreported_number() const { return unreported_begin_; }
   const SentDatagram& get_datagram(uint64_t number) const { return sent_[number]; }
   // The send time of the first ack-eliciting one among them, or kNever. Over TLS, a gap is still under way too.
@@ -109,9 +110,10 @@ class LossDetector {
     bool is_resolved = false;
   };
 
-  void process_new_numbers(Instant now, const RangeList& received, bool ends_outage);
+  void process_new_numbers(Instant now, const AckFrame& frame, bool ends_outage);
   void process_old_gaps(Instant now, const AckFrame& frame);
   void record_delivery(SentDatagram& datagram);
+  void record_arrival_time(const SentDatagram& datagram, const AckFrame& frame);
   void record_loss(const SentDatagram& datagram);
   void record_timing(Instant now, const SentDatagram& newest, const AckFrame& frame);
   void record_reordering(Duration extent);
@@ -129,6 +131,7 @@ class LossDetector {
   Instant oldest_unacknowledged_time_ = kNever;
   size_t bytes_in_flight_ = 0;
   bool is_stream_;
+  LinkKind kind_;
   uint64_t unreported_begin_;
   // detect_outage_losses has handed the chunks of the unreported datagrams below this back to the queue.
   uint64_t outage_end_number_ = 0;
@@ -146,6 +149,11 @@ class LossDetector {
   uint32_t delivered_count_ = 0;
   uint32_t lost_count_ = 0;
   LinkFeedback feedback_{.send_time = kDistantPast};
+  // Those of feedback_, unless they have been taken.
+  std::vector<DatagramDelivery> deliveries_;
+  bool are_deliveries_taken_ = false;
+  uint32_t reported_bytes_ = 0;
+  uint32_t delivered_bytes_ = 0;
   Instant feedback_time_;
   Duration taken_delay_{};
   RoundTripEstimator round_trip_;

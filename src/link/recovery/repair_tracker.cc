@@ -84,8 +84,8 @@ void RepairTracker::schedule_final_repeat(Instant now, ChunkReference& chunk) {
     return;
   ChunkReference repeat = chunk;
   repeat.fragment_id |= ChunkReference::kRepeatFlag;
-  copies_.push_back({message->latest_departure - kMaxFinalRepeatSlack, message->latest_departure - kMinFinalRepeatSlack,
-                     repeat, kAudioCopyQueue});
+  copies_.push_back({message->latest_departure - kMaxFinalRepeatSlack,
+                     std::max(message->latest_departure - kMinFinalRepeatSlack, now + 1us), repeat, kAudioCopyQueue});
   std::push_heap(copies_.begin(), copies_.end());
 }
 

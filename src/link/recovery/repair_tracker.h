@@ -49,8 +49,10 @@ class RepairTracker {
   void list_unacknowledged(std::vector<MessagePosition>& positions) const;
   RepairBudget& get_budget() { return budget_; }
   void release_idle_storage();
-  void prefetch_oldest_fragment() const {
-    fragments_.prefetch_elements(fragments_.get_begin_index(), std::min<size_t>(fragments_.size(), 1));
+  // Those of about one round trip of a call.
+  void prefetch_schedule() const {
+    fragments_.prefetch_elements(fragments_.get_begin_index(), std::min<size_t>(fragments_.size(), 8));
+    prefetch_bytes(copies_.data(), std::min<size_t>(copies_.size(), 3) * sizeof(ScheduledCopy));
   }
 
  private:

@@ -30,9 +30,11 @@ class RoundTripEstimator {
       interval_start_ = now;
     }
     minimum_ = std::min(minimum_, sample);
+    latest_ = sample;
   }
 
   Duration get_smoothed() const { return smoothed_; }
+  Duration get_latest() const { return latest_; }
   Duration get_variation() const { return variation_; }
   Duration get_minimum() const { return std::min(minimum_, previous_minimum_); }
   // Few round trips take longer.
@@ -44,6 +46,7 @@ class RoundTripEstimator {
   static constexpr Duration kInitialRoundTripTime = 250ms;
 
   Duration smoothed_ = kInitialRoundTripTime;
+  Duration latest_ = kInitialRoundTripTime;
   Duration variation_{};
   Duration minimum_ = kInitialRoundTripTime;
   Duration previous_minimum_ = kInitialRoundTripTime;

@@ -5,7 +5,7 @@
 
 #include "link/link_config.h"
 #include "link/link_policy.h"
-#include "link/repair/redundancy_table.h"
+#include "link/repair/audio_redundancy.h"
 
 namespace wovenline {
 
@@ -21,13 +21,17 @@ struct RepairConditions {
   Duration send_gap{};
   // Audio is a small share of the link's bytes, so a copy of it costs little even without loss.
   bool has_spare_rate_for_audio = false;
+  // See LossProfile::has_spare_rate.
+  bool has_spare_rate_for_video = false;
   // Audio fills much of a bottleneck, which has room for only the most valuable copies.
   bool is_audio_constrained = false;
   // If positive, the link is a trunk behind a bottleneck, where parity for this loss may replace audio's copies.
   double audio_parity_loss_fraction = 0;
+  // The parity or copies that the link has room for, per byte of audio.
+  double max_audio_redundancy = kUnlimitedBytes;
   // False behind a trunk's bottleneck, where the copies of probes and updates would displace audio.
   bool allows_control_copies = true;
-  // False while a trunk sends the backlog of an outage, which leaves no room for copies.
+  // False while a trunk sheds audio or sends the backlog of an outage, which leaves no room for copies.
   bool allows_copies = true;
 
   // Shorter bursts are within the noise of the estimate under independent loss.
@@ -50,6 +54,8 @@ class RepairPolicy {
   bool is_parity_dominant(DataRate send_rate) const { return candidate_rate_ > send_rate * 0.3; }
   // Whether audio has recently asked for parity of its own, whose symbols must then hold no video.
   bool uses_audio_parity() const { return conditions_.audio_parity_loss_fraction > 0 && is_audio_parity_efficient_; }
+  // Whether the link carries mostly audio, which parity repairs. Faster reports of a loss then gain little.
+  bool relies_on_inline_parity(Instant now) const { return !is_audio_share_low_ && now - audio_parity_time_ < 100ms; }
   // Call a few times per second, with the time since the last call.
   void finish_rate_interval(Duration elapsed, DataRate send_rate);
 
@@ -69,6 +75,9 @@ class RepairPolicy {
   uint8_t count_similar_hops(uint8_t hops_ahead) const;
   // Returns nullopt if audio with this slack should rely on copies and retransmission.
   std::optional<RepairPlan> plan_audio_parity(size_t size, Duration slack, uint8_t similar_hops);
+  bool is_loss_predictable() const;
+  // Plans parity or copies inside later datagrams. Returns false if the redundancy table has the better plan.
+  bool plan_audio_redundancy(Duration slack, uint8_t similar_hops, bool allows_parity, RepairPlan& plan);
   // Sets the count and timing of the copies, which should leave within allowance.
   void plan_copies(TrafficClass traffic_class, const RedundancyChoice& choice, Duration allowance,
                    RepairPlan& plan) const;
@@ -80,11 +89,22 @@ class RepairPolicy {
   // The same for audio.
   DataRate audio_candidate_rate_;
   size_t audio_candidate_bytes_ = 0;
+  // The mean interval between the original audio packets of all flows.
+  Duration audio_interval_ = 20ms;
+  Instant last_audio_time_ = kDistantPast;
+  Instant audio_parity_time_ = kDistantPast;
+  float mean_parity_ratio_ = 1;
+  // The planned original audio of the running rate interval.
+  size_t audio_bytes_ = 0;
+  bool is_audio_share_low_ = false;
+  // The recent rate intervals in which the loss rose, with older ones decayed.
+  double lossy_interval_count_ = 0;
+  double previous_loss_fraction_ = 0;
+  double settled_loss_fraction_ = 0;
   LossProfile profile_;
   LossProfile audio_profile_;
-  // get_copy_free_rounds of the two profiles.
+  // get_copy_free_rounds of profile_.
   double video_copy_free_rounds_ = 0;
-  double audio_copy_free_rounds_ = 0;
   double max_unplanned_loss_;
   LinkKind kind_;
   bool is_audio_parity_efficient_ = false;

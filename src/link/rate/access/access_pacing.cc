@@ -1,0 +1,146 @@
+#include "link/rate/access/access_pacing.h"
+
+#include "common/datagram.h"
+
+namespace wovenline {
+namespace {
+
+// Covers the error of the capacity.
+constexpr double kPacingGain = 0.96;
+// Without a capacity, large frames leave at this multiple of the link rate, so that their queue stays at the sender,
+// where audio passes it. While the link rate is unknown, it counts as the second multiple of the demand.
+constexpr double kLinkRateGain = 1.15;
+constexpr double kDefaultLinkRateGain = 5;
+// After the loss of a burst. A key frame of twelve times the mean then takes 150 ms.
+constexpr double kSpreadFrameGain = 2.6;
+// A burst may take this long of the link. It holds two datagrams, whose arrivals then show the link rate.
+constexpr Duration kBurstTime = 15ms;
+// Absorbs a late wake-up.
+constexpr Duration kShortQueueBurstTime = 2ms;
+
+// Audio waits for one datagram of video, which takes at most this long. The minimum keeps the headers under a tenth.
+constexpr Duration kMaxDatagramTime = 15ms;
+constexpr size_t kMinDatagramSize = 600;
+// A datagram must fit the bucket of a strict policer.
+constexpr Duration kMaxPolicedDatagramTime = 4ms;
+// Audio shares a full datagram with video only where that takes under a millisecond.
+constexpr Duration kMaxSharedDatagramTime = 800us;
+
+// Two audio packets then share their headers, which saves a fifth of the bytes. They do so below this multiple of their
+// rate, and behind this much queue.
+constexpr Duration kAudioBatchDelay = 42ms;
+constexpr double kMinUnbatchedGain = 1.05;
+constexpr Duration kMinBatchingDelay = 120ms;
+// While audio alone exceeds the capacity and this much queue stands, it gets this share, with this much backlog.
+constexpr Duration kMinDrainedDelay = 20ms;
+constexpr double kAudioDrainGain = 0.8;
+constexpr Duration kMaxAudioBacklog = 35ms;
+// Behind a measured queue of this length, what would be late is not sent. The margin is for the jitter and the
+// transmission on both callers' links, and the error of the prediction.
+constexpr Duration kMinLateDelay = 300ms;
+constexpr Duration kLateDelayMargin = 70ms;
+// Audio pauses while the acknowledgement of video is late by between these.
+constexpr Duration kMinPauseLateness = 240ms;
+constexpr Duration kMaxPauseLateness = 700ms;
+// Two full datagrams at 0.14 Mbit/s. A longer silence is an outage, which leaves no queue to drain.
+constexpr Duration kMaxQueuedSilence = 170ms;
+// Acknowledgements take about all of it.
+constexpr DataRate kPausedRate = DataRate::from_kbit_s(16);
+constexpr size_t kPausedDatagramSize = 280;
+
+void pace_at_capacity(const PacingInputs& inputs, DataRate capacity, RateDecision& decision) {
+  const AccessRateController& controller = inputs.controller;
+  const bool has_short_queue = controller.has_short_queue(inputs.summary.now);
+  const bool is_policed = controller.is_policed(inputs.summary.now);
+  const auto size = static_cast<size_t>(capacity.get_bytes_in(is_policed ? kMaxPolicedDatagramTime : kMaxDatagramTime));
+  decision.max_datagram_size =
+      controller.counts_packets()
+          ? kMaxDatagramSize
+          : std::clamp(size, is_policed ? kMinAccessDatagramSize : kMinDatagramSize, kMaxDatagramSize);
+  if (is_policed) decision.audio_lead_bytes = 0;
+  decision.rate = capacity * kPacingGain;
+  decision.burst_bytes = has_short_queue ? capacity.get_bytes_in(kShortQueueBurstTime)
+                                         : std::max(capacity.get_bytes_in(kBurstTime),
+                                                    1.2 * static_cast<double>(decision.max_datagram_size));
+}
+
+void spread_large_frames(const PacingInputs& inputs, RateDecision& decision) {
+  const std::optional<DataRate> link_rate = inputs.history.get_link_rate();
+  const DataRate total_rate = inputs.demand.get_total_rate();
+  decision.optional_traffic_rate = std::max({link_rate.value_or(total_rate * kDefaultLinkRateGain),
+                                             inputs.controller.get_proven_rate(), total_rate * kLinkRateGain}) *
+                                   kLinkRateGain;
+  decision.optional_burst_bytes = decision.optional_traffic_rate.get_bytes_in(kBurstTime) + kMaxDatagramSize;
+  if (inputs.controller.has_lost_burst(inputs.summary.now)) {
+    decision.optional_traffic_rate = std::min(decision.optional_traffic_rate, total_rate * kSpreadFrameGain);
+    decision.optional_burst_bytes = kMaxDatagramSize;
+  }
+  decision.separates_audio =
+      !decision.capacity && link_rate &&
+      link_rate->get_time_for(kMaxDatagramSize) > std::max(kMaxSharedDatagramTime, 2 * inputs.history.get_jitter());
+}
+
+// After a deep fall of a steady link, the first feedback waits in the full queue of the other direction. If this
+// direction has the queue too, more audio would be late and slow its drain. If not, the audio that waits here leaves
+// with the next feedback. A stall ends too soon for either.
+bool needs_audio_pause(const PacingInputs& inputs) {
+  const LinkSummary& summary = inputs.summary;
+  return inputs.lateness > kMinPauseLateness && inputs.lateness < kMaxPauseLateness && inputs.demand.has_video() &&
+         summary.now - summary.last_receive_time < kMaxQueuedSilence && summary.is_repairable &&
+         !inputs.expects_stalls && !inputs.controller.has_own_queue();
+}
+
+void limit_audio(const PacingInputs& inputs, DataRate capacity, RateDecision& decision) {
+  const Duration delay = inputs.predicted_delay;
+  const DataRate audio_rate = inputs.demand.essential_rate;
+  if (delay > kLateDelayMargin && inputs.history.get_queue_delay() > kMinLateDelay)
+    decision.min_slack = std::min(delay + kLateDelayMargin, kDeliveryDeadline);
+  if (capacity >= audio_rate * kMinUnbatchedGain && delay < kMinBatchingDelay) return;
+  decision.batch_delay = decision.control_interval = kAudioBatchDelay;
+  // A backlog that never drains would make every packet late.
+  decision.max_audio_backlog_bytes = capacity.get_bytes_in(3 * kAudioBatchDelay);
+  if (capacity >= audio_rate || delay < kMinDrainedDelay) return;
+  decision.rate = capacity * kAudioDrainGain;
+  decision.audio_lead_bytes = 0;
+  decision.burst_bytes = decision.max_audio_backlog_bytes = decision.rate.get_bytes_in(kMaxAudioBacklog);
+  decision.max_debt_bytes = kMinDatagramSize;
+}
+
+}  // namespace
+
+Duration predict_queue_delay(const LinkSummary& summary, const AccessRateController& controller,
+                             const DeliveryHistory& history) {
+  const std::optional<DataRate> capacity = controller.get_capacity();
+  if (!capacity || history.empty() || !controller.has_own_queue()) return 0us;
+  return std::max(history.get_queue_delay() + capacity->get_time_for(static_cast<double>(summary.bytes_in_flight)) -
+                      (summary.now - history.get_newest().send_time),
+                  0us);
+}
+
+void decide_pacing(const PacingInputs& inputs, RateDecision& decision) {
+  decision.capacity = inputs.controller.get_capacity();
+  decision.queue_delay = std::min(inputs.predicted_delay, kDeliveryDeadline);
+  decision.max_debt_bytes = 2 * kMaxDatagramSize;
+  decision.audio_lead_bytes = kUnlimitedBytes;
+  if (decision.capacity) pace_at_capacity(inputs, *decision.capacity, decision);
+  if (inputs.demand.video_rate > DataRate()) spread_large_frames(inputs, decision);
+
+  const DataRate pulse_rate = inputs.controller.get_pulse_rate(inputs.summary.now);
+  if (needs_audio_pause(inputs)) {
+    decision.rate = kPausedRate;
+    decision.audio_lead_bytes = decision.burst_bytes = 0;
+    decision.max_debt_bytes = kPausedDatagramSize;
+    decision.max_datagram_size = kPausedDatagramSize;
+  } else if (pulse_rate > DataRate() && !inputs.summary.is_suspect) {
+    decision.padding_rate = pulse_rate;
+    decision.optional_traffic_rate = std::max(decision.optional_traffic_rate, pulse_rate);
+    if (decision.capacity) decision.rate = std::max(decision.rate, pulse_rate);
+  } else if (decision.capacity) {
+    limit_audio(inputs, *decision.capacity, decision);
+  }
+  // Recovery on other links could take all of so low a rate, and this link would then never measure a higher one.
+  if (decision.capacity && *decision.capacity < inputs.demand.essential_rate * kAudioHeadroom)
+    decision.external_bytes = 0;
+}
+
+}  // namespace wovenline

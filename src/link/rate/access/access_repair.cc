@@ -1,0 +1,166 @@
+#include "link/rate/access/access_repair.h"
+
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// Beyond the usual feedback delay: one lost acknowledgement, or an outage.
+constexpr Duration kOverdueMargin = 45ms;
+constexpr Duration kMaxOutageTime = 110ms;
+// Timeouts come every 20 ms. A longer silence is a failure or a queue, and repeats would help with neither.
+constexpr uint32_t kMaxOutageRepeatCount = 6;
+// On a stalling link with less loss, a repeat at a timeout would only lengthen the queue.
+constexpr double kMinRepeatLossFraction = 0.001;
+// Repair covers this much loss beyond what the controller has accepted as random.
+constexpr double kMaxUnverifiedLoss = 0.17;
+// From this multiple of the audio rate on, a bare report of each gap fits, and starts the repair 20 ms sooner.
+constexpr double kMinPromptAckGain = 1.3;
+
+// Redundancy may raise the rate to this multiple of the capacity, or without one of the highest rate so far.
+constexpr double kRedundancyUtilization = 0.9;
+constexpr double kUnprovenRateGain = 1.3;
+// Redundancy that fills a narrow link yields to a queue between these two, so that an error of the capacity leaves
+// none.
+constexpr Duration kMaxFullRedundancyDelay = 15ms;
+constexpr Duration kMaxRedundancyDelay = 50ms;
+// The credit holds this long of its rate, and at least eight audio packets.
+constexpr Duration kCreditTime = 60ms;
+constexpr double kMinCreditBytes = 1200;
+// Each further copy of a message leaves this share of the credit to the first copies of later ones.
+constexpr double kCopyReserveShare = 0.2;
+constexpr double kMaxCopyReserveShare = 0.6;
+// A copy that waits this long shares the datagram of the next audio packet, and otherwise needs its own headers.
+constexpr Duration kPiggybackTime = 25ms;
+constexpr Duration kMaxMinimalCopySpacing = 10ms;
+constexpr double kDatagramHeaderBytes = 55;
+// The transmission time of an audio datagram on two minimal links, which a retransmission needs beyond its round.
+constexpr Duration kMinimalRetransmissionMargin = 25ms;
+
+}  // namespace
+
+void AccessRepair::update_decision(const LinkSummary& summary, const AccessDemand& demand, const Conditions& conditions,
+                                   LinkDecision& decision) {
+  const bool may_be_outage = summary.timeout_count <= kMaxOutageRepeatCount;
+  is_feedback_overdue_ =
+      !conditions.is_standby &&
+      conditions.lateness > (may_be_outage && repair_.expects_outages() ? kMaxOutageTime : kOverdueMargin);
+  has_spare_rate_ =
+      !conditions.is_standby && !is_feedback_overdue_ && conditions.last_mile.get_spare_rate() >= kMinSpareRepairRate;
+  is_minimal_ = conditions.last_mile.is_minimal();
+  added_round_trip_time_ = conditions.added_round_trip_time;
+  refill_credit(summary.now, demand, conditions.last_mile, decision.rate);
+
+  const bool may_repeat = has_spare_rate_ && !conditions.is_policed && may_be_outage;
+  decision.rate.control_waits_for_audio =
+      is_minimal_ || is_feedback_overdue_ || (conditions.is_policed && !has_spare_rate_);
+  decision.acks = {.sends_redundant_acks = has_spare_rate_,
+                   .reports_gaps_at_once = is_minimal_ && !is_feedback_overdue_ && !conditions.is_policed &&
+                                           decision.rate.capacity > demand.essential_rate * kMinPromptAckGain,
+                   .paces_acks = conditions.is_policed,
+                   .sends_tail_probes = has_spare_rate_ &&
+                                        summary.loss.get_recent_loss_fraction() >= tuning_.min_tail_probe_loss_fraction,
+                   .requests_immediate_audio_ack =
+                       (may_repeat && repair_.expects_outages()) || decision.rate.padding_rate > DataRate(),
+                   .detects_outage_losses = repair_.expects_outages() && !conditions.is_measuring,
+                   .sends_mtu_probes = has_spare_rate_ || !conditions.last_mile.get_capacity()};
+  set_repair_conditions(summary, demand, conditions, decision);
+  decision.repair.max_copy_backlog_bytes = has_spare_rate_ ? kUnlimitedBytes : kMinCreditBytes / 2;
+  const bool is_stall_likely = conditions.expects_stalls && summary.loss.get_loss_fraction() < kMinRepeatLossFraction;
+  decision.repair.timeout_repeat = !tuning_.uses_retransmission || is_minimal_ || is_stall_likely ? TimeoutRepeat::kNone
+                                   : may_repeat && repair_.has_had_outages() ? TimeoutRepeat::kUntilAcknowledged
+                                                                             : TimeoutRepeat::kOnce;
+}
+
+void AccessRepair::refill_credit(Instant now, const AccessDemand& demand, const LastMile& last_mile,
+                                 const RateDecision& rate) {
+  const DataRate total_rate = (last_mile.get_spare_rate() + demand.essential_rate) *
+                              (rate.capacity ? kRedundancyUtilization : kUnprovenRateGain);
+  const DataRate spare_rate = std::max(total_rate - demand.essential_rate, DataRate());
+  const DataRate video_rate = rate.capacity ? demand.carried_video_rate : DataRate();
+  credit_rate_ = std::max(spare_rate - video_rate, std::min(spare_rate, demand.audio_rate * kReservedRedundancyRatio));
+  if (is_feedback_overdue_) {
+    credit_rate_ = {};
+    if (!repair_.has_had_outages() && demand.carried_video_rate > DataRate()) credit_bytes_ = 0;
+  }
+  if (last_mile.is_narrow()) {
+    const Duration margin = kMaxRedundancyDelay - last_mile.get_queue_delay();
+    credit_rate_ = credit_rate_ *
+                   std::clamp(to_seconds(margin) / to_seconds(kMaxRedundancyDelay - kMaxFullRedundancyDelay), 0.0, 1.0);
+  }
+  credit_bytes_ -= std::clamp(credit_bytes_, 0.0, static_cast<double>(rate.external_bytes));
+  credit_bytes_ =
+      std::min(credit_bytes_ + credit_rate_.get_bytes_in(now - std::exchange(update_time_, now)), get_max_credit());
+}
+
+double AccessRepair::get_max_credit() const {
+  return std::max(credit_rate_.get_bytes_in(kCreditTime), kMinCreditBytes);
+}
+
+void AccessRepair::set_repair_conditions(const LinkSummary& summary, const AccessDemand& demand,
+                                         const Conditions& conditions, LinkDecision& decision) {
+  // A loss is reported once its outage has ended, unless the peer's report of the silence reveals it sooner.
+  const Duration burst_duration = summary.loss.get_burst_duration();
+  const Duration detection_delay = summary.reorder_window + std::min(summary.send_gap, kMaxAckDelay) +
+                                   burst_duration / (decision.acks.detects_outage_losses ? 5 : 1);
+  RepairConditions repair{
+      .burst_duration = burst_duration,
+      .round_duration = summary.round_trip.get_smoothed() + summary.round_trip.get_variation() + detection_delay + 1us,
+      .send_gap = summary.send_gap};
+  if (summary.is_repairable && !conditions.is_standby) {
+    repair.audio_loss_fraction = summary.loss.get_recent_loss_fraction();
+    repair.loss_fraction = std::min(repair.audio_loss_fraction, conditions.random_loss_fraction +
+                                                                    (decision.rate.capacity ? 0 : kMaxUnverifiedLoss));
+    repair.has_spare_rate_for_audio = has_spare_rate_;
+    if (demand.audio_rate > DataRate()) repair.max_audio_redundancy = credit_rate_ / demand.audio_rate;
+  }
+  repair_.set_conditions(repair);
+  repair_.fill_decision(decision.repair);
+  decision.repair.splits_messages =
+      repair.loss_fraction < tuning_.max_splitting_loss_fraction || repair_.is_parity_dominant(summary.send_rate);
+}
+
+RepairPlan AccessRepair::plan_transmission(const RepairRequest& original_request, AccessDemandMeter& demand_meter) {
+  RepairRequest request = original_request;
+  // The other caller's link may have a queue as well.
+  request.slack = std::max(request.slack - 2 * added_round_trip_time_, std::min(request.slack, 2 * kPiggybackTime));
+  RepairPlan plan = repair_.plan_transmission(request);
+  const bool is_audio = request.traffic_class == TrafficClass::kAudio;
+  if (request.is_duplicate || (!is_audio && !has_spare_rate_)) plan.copy_count = 0;
+  if (plan.audio_parity_ratio > 0) {
+    const auto size = static_cast<double>(request.size);
+    demand_meter.record_redundancy(size * plan.audio_parity_ratio);
+    // The ratio falls with the credit, so that it is steady on a link that cannot afford all of it.
+    plan.audio_parity_ratio *= static_cast<float>(std::clamp(2 * credit_bytes_ / get_max_credit(), 0.0, 1.0));
+    credit_bytes_ -= size * plan.audio_parity_ratio;
+  }
+  if (plan.copy_count == 0) return plan;
+  if (is_audio && !has_spare_rate_) {
+    const Duration max_interval = request.slack / (plan.copy_count + (request.hops_ahead > 0 ? 1 : 0));
+    if (max_interval >= kPiggybackTime * 3 / 5)
+      plan.copy_grace = kPiggybackTime - std::min<Duration>(plan.copy_spacing, 5ms);
+  }
+  const bool shares_datagram = plan.copy_spacing + plan.copy_grace >= kPiggybackTime;
+  const double cost = static_cast<double>(request.size) + (shares_datagram ? 5 : kDatagramHeaderBytes);
+  if (is_audio) demand_meter.record_redundancy(cost * plan.copy_count);
+  // A retransmission waits for the outcome of the last copy, and for the pacer that copies fill. A link that holds
+  // the audio twice keeps its copies, because a single retransmission may be lost too.
+  if (is_minimal_ && credit_rate_ < demand_meter.get_demand().redundancy_rate && !request.is_retransmission &&
+      original_request.slack > repair_.get_conditions().round_duration + kMinimalRetransmissionMargin)
+    plan.copy_count = 0;
+  // More or later copies of a retransmission would be late on so slow a link.
+  if (is_minimal_ && request.is_retransmission) {
+    plan.copy_count = 1;
+    plan.copy_spacing = std::min(plan.copy_spacing, kMaxMinimalCopySpacing);
+  }
+  const uint8_t requested_count = std::exchange(plan.copy_count, 0);
+  for (; plan.copy_count < requested_count; ++plan.copy_count) {
+    const double reserve_share =
+        is_audio ? std::min(kCopyReserveShare * plan.copy_count, kMaxCopyReserveShare) : kMaxCopyReserveShare;
+    if (credit_bytes_ <= get_max_credit() * reserve_share) break;
+    credit_bytes_ -= cost;
+  }
+  return plan;
+}
+
+}  // namespace wovenline

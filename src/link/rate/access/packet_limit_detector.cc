@@ -1,0 +1,46 @@
+#include "link/rate/access/packet_limit_detector.h"
+
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// Retransmissions repair a shorter outage in time. The size excludes a lost datagram of an idle link.
+constexpr Duration kMinOutageDuration = 70ms;
+constexpr int32_t kMinOutageBytes = 2000;
+// Firewalls count per second. The ends of their outages are known to about one audio packet each.
+constexpr Duration kMinPeriod = 450ms;
+constexpr Duration kMaxPeriod = 2100ms;
+constexpr Duration kPeriodTolerance = 45ms;
+// Outages that outlast this many reductions of the rate do not depend on it.
+constexpr int kMaxReductionCount = 4;
+
+int32_t count_missing_bytes(const DatagramDelivery& first, const DatagramDelivery& last) {
+  return static_cast<int32_t>((last.sent_bytes - first.sent_bytes) - (last.delivered_bytes - first.delivered_bytes));
+}
+
+}  // namespace
+
+std::optional<DataRate> PacketLimitDetector::add_deliveries(std::span<const DatagramDelivery> deliveries) {
+  std::optional<DataRate> rate;
+  for (const DatagramDelivery& delivery : deliveries) {
+    const DatagramDelivery previous = std::exchange(previous_, delivery);
+    const int32_t missing_bytes = count_missing_bytes(previous, delivery);
+    if (delivery.send_time - previous.send_time >= kMinOutageDuration && missing_bytes >= kMinOutageBytes)
+      rate = record_outage(delivery, missing_bytes);
+  }
+  return rate;
+}
+
+std::optional<DataRate> PacketLimitDetector::record_outage(const DatagramDelivery& end, int32_t outage_bytes) {
+  const DatagramDelivery start = std::exchange(outage_end_, end);
+  const Duration period = end.send_time - start.send_time;
+  const bool is_regular = std::chrono::abs(period - std::exchange(period_, period)) < kPeriodTolerance;
+  // Heavy random loss has long runs too, but they are a small part of it.
+  const bool is_only_loss = outage_bytes > count_missing_bytes(start, end) / 2;
+  regular_count_ = is_regular && is_only_loss && period > kMinPeriod && period < kMaxPeriod ? regular_count_ + 1 : 0;
+  if (regular_count_ == 0 || regular_count_ > kMaxReductionCount) return std::nullopt;
+  return DataRate::from_bytes(end.delivered_bytes - start.delivered_bytes, period);
+}
+
+}  // namespace wovenline

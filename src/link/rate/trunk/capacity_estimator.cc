@@ -1,0 +1,261 @@
+#include "link/rate/trunk/capacity_estimator.h"
+
+#include <cmath>
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// A period lasts until it has this many datagrams, or this long, unless it has this much queue delay.
+constexpr double kMinPeriodDatagramCount = 10;
+constexpr Duration kMaxPeriodDuration = 100ms;
+constexpr Duration kMinUrgentQueueDelay = 20ms;
+
+// The evidence of PathModel that requests frequent reports, starts a backoff, and confirms a bottleneck after a long
+// and after a short test.
+constexpr double kReportingEvidence = -7;
+constexpr double kBackoffEvidence = 1.5;
+constexpr double kConfirmingEvidence = 4.9;
+constexpr double kConclusiveEvidence = 6.5;
+// Below the first, the capacity has risen. Below the second, there was no bottleneck.
+constexpr double kMinHoldEvidence = 0.5;
+constexpr double kRefutingEvidence = -1;
+// A probe starts from the first, and ends at the second.
+constexpr double kProbeStartEvidence = 2;
+constexpr double kProbeEndEvidence = 4.5;
+
+// A backoff's test needs this much feedback on datagrams that were sent at its rate.
+constexpr Duration kMinTestDuration = 100ms;
+constexpr Duration kMaxTestDuration = 400ms;
+constexpr double kMinTestDatagramCount = 50;
+// A refuted bottleneck that returns within this time needs only kBackoffEvidence.
+constexpr Duration kRepeatedTestTime = 1500ms;
+// A longer queue must drain at once, so it gets no test.
+constexpr Duration kMaxTestedDelay = 60ms;
+// Audio is not paced below its own rate. Beyond this share of the capacity, the test therefore raises the rate, to this
+// multiple of the audio.
+constexpr double kMaxBackoffAudioShare = 0.6;
+constexpr double kAudioTestGain = 2.5;
+// A known capacity that falls below this share of itself and of the audio is tested again.
+constexpr double kMinUntestedFallShare = 0.5;
+// A path delay from this on makes acknowledgements late.
+constexpr Duration kMinLongerPathDelay = 20ms;
+
+// The path's loss is averaged over whichever is longer, and stays within the tolerance of the model's.
+constexpr Duration kLossAveragingTime = 700ms;
+constexpr double kLossAveragingCount = 300;
+constexpr double kLossTolerance = 0.04;
+// The loss of a period with this multiple of the capacity is partly overflow.
+constexpr double kMinOverflowRatio = 1.1;
+// A bottleneck whose queue stays below this is a policer.
+constexpr Duration kMaxPolicerDelay = 5ms;
+
+// The send rate is a share of the capacity, less what drains the queue in kDrainTime. Pacing below the capacity keeps
+// bursts in the lanes' own queues, where audio overtakes them.
+constexpr double kBackoffGain = 0.85;
+constexpr double kHoldGain = 0.95;
+constexpr double kMinGain = 0.2;
+constexpr Duration kDrainTime = 250ms;
+
+// The pause before a probe grows by this with each failed probe.
+constexpr Duration kProbeInterval = 500ms;
+constexpr int kMaxProbeIntervalCount = 4;
+constexpr Duration kMaxProbedQueueDelay = 12ms;
+// While the media takes at most this share, none is shed, and probes serve only admission and the flows that have left.
+constexpr double kMaxFittingShare = 0.85;
+constexpr Duration kFittingProbeInterval = 4s;
+// The flows that have left a bottleneck would return if it had room.
+constexpr Duration kDemandHalfLife = 20s;
+// A probe has lifted the limit at this multiple of both the needed rate and the previous capacity.
+constexpr double kSufficientHeadroom = 1.35;
+// A capacity of this multiple of the needed rate calls for no probe, and is forgotten after kCapacityLifetime.
+constexpr double kUnprobedHeadroom = 2.5;
+constexpr Duration kCapacityLifetime = 20s;
+
+// A probe's growth per feedback delay, which is a round trip plus kDetectionDelay: without evidence of a bottleneck,
+// near the known capacity, and at most. It grows by kGrowthPerRise times the share by which the capacity has risen.
+constexpr Duration kDetectionDelay = 100ms;
+constexpr double kRefutedProbeGrowth = 0.2;
+constexpr double kFirstProbeGrowth = 0.1;
+constexpr double kRepeatedProbeGrowth = 0.05;
+constexpr double kMaxProbeGrowth = 0.5;
+constexpr double kGrowthPerRise = 1.8;
+// The throughput over these times is a lower bound of the capacity. In a probe, a smaller rise than this may be noise.
+constexpr Duration kProbeThroughputWindow = 200ms;
+constexpr Duration kHoldThroughputWindow = 500ms;
+constexpr double kMinCapacityRise = 1.04;
+// Without feedback a probe stops at this multiple of the capacity.
+constexpr double kMaxProbeLead = 2;
+
+}  // namespace
+
+void CapacityEstimator::adopt_capacity(Instant now, DataRate capacity) {
+  model_ = PathModel(capacity);
+  capacity_ = capacity;
+  enter_phase(now, capacity > DataRate() ? Phase::kHold : Phase::kUnlimited);
+}
+
+void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const RateNeeds& needs) {
+  needs_ = needs;
+  const Duration elapsed = now - std::exchange(update_time_, now);
+  peak_demand_ =
+      std::max(needs.media_cost, peak_demand_ * std::exp2(-to_seconds(elapsed) / to_seconds(kDemandHalfLife)));
+  const Delivery period = pool.sum_delivery({period_start_time_});
+  if (period.datagram_count > 0) period_delay_ = period.queue_delay;
+  cross_traffic_.update_state(now, pool, needs.audio_rate);
+  // The backlog of an outage and the callers' recovery overflow a bottleneck, whose capacity has not changed.
+  if (needs.follows_outage && get_capacity() > period.delivered_rate) {
+    period_start_time_ = now;
+    enter_phase(now, Phase::kHold);
+  } else {
+    if (period.datagram_count >= kMinPeriodDatagramCount || period.duration >= kMaxPeriodDuration ||
+        period.queue_delay > model_.get_bottleneck_fit().path_delay + kMinUrgentQueueDelay) {
+      add_period(now, period);
+    }
+    if (const Phase phase = choose_phase(now, pool); phase != phase_) enter_phase(now, phase);
+  }
+  queue_delay_ = is_competing() ? 0us : std::max(period_delay_ - get_fit().path_delay, 0us);
+  if (is_probing()) return continue_probe(now, pool);
+  capacity_ = is_competing() ? cross_traffic_.get_rate_share() : get_fit().capacity;
+  if (phase_ == Phase::kHold && !get_fit().has_queue)
+    capacity_ = std::max(capacity_, measure_throughput(now, pool, kHoldThroughputWindow));
+  if (capacity_ * kSufficientHeadroom < probe_start_capacity_) failed_probe_count_ = 0;
+}
+
+const PathFit& CapacityEstimator::get_fit() const {
+  return phase_ == Phase::kUnlimited ? model_.get_unlimited_fit() : model_.get_bottleneck_fit();
+}
+
+// Before random loss. Zero until the phase has feedback for half of window.
+DataRate CapacityEstimator::measure_throughput(Instant now, const LanePool& pool, Duration window) const {
+  const Delivery recent = pool.sum_delivery({now - window, phase_start_time_});
+  if (recent.duration < window / 2) return {};
+  return std::min(recent.delivered_rate * (1 / (1 - std::min(path_loss_, recent.get_loss()))), recent.send_rate);
+}
+
+void CapacityEstimator::add_period(Instant now, const Delivery& period) {
+  const bool was_ambiguous = needs_reports();
+  period_start_time_ = now;
+  // The copies for that loss may overflow the bottleneck at the same fraction, so they are judged as a new event.
+  if (phase_ == Phase::kUnlimited && displaced_capacity_ > DataRate() &&
+      period.send_rate > displaced_capacity_ * kMaxProbeLead) {
+    displaced_capacity_ = {};
+    lossy_path_time_ = kDistantPast;
+    model_ = PathModel();
+  }
+  model_.add_period(period, phase_ != Phase::kUnlimited);
+  if (phase_ == Phase::kHold || is_probing()) model_.assume_bottleneck();
+  const PathFit& bottleneck = model_.get_bottleneck_fit();
+  is_bottleneck_full_ = bottleneck.has_queue || period.send_rate > bottleneck.capacity * kMinOverflowRatio;
+  if (is_bottleneck_full_) {
+    const Duration max_delay = is_policed() ? buffer_delay_ + kMaxPolicerDelay / 16 : 2 * kMaxPolicerDelay;
+    buffer_delay_ = std::clamp(period.queue_delay - bottleneck.path_delay, buffer_delay_ * 9 / 10, max_delay);
+  }
+  if (!is_bottleneck_full_ || model_.get_evidence() < kRefutingEvidence) {
+    const double weight = std::min({to_seconds(period.duration) / to_seconds(kLossAveragingTime),
+                                    period.datagram_count / kLossAveragingCount, 1.0});
+    mean_loss_ += (period.get_loss() - mean_loss_) * weight;
+  }
+  if (is_backing_off()) return;
+  const PathFit& fit = get_fit();
+  if (was_ambiguous && !needs_reports() && fit.path_delay > kMinLongerPathDelay) lossy_path_time_ = now;
+  mean_loss_ = std::min(mean_loss_, std::max(fit.random_loss + kLossTolerance, kMaxUsualLoss));
+  path_loss_ = std::max(mean_loss_, fit.random_loss - kLossTolerance);
+}
+
+CapacityEstimator::Phase CapacityEstimator::choose_phase(Instant now, const LanePool& pool) const {
+  if (cross_traffic_.get_rate_share() > DataRate()) return Phase::kCompete;
+  const double evidence = model_.get_evidence();
+  const bool is_capacity_ample = capacity_ >= peak_demand_ * kUnprobedHeadroom;
+  switch (phase_) {
+    case Phase::kUnlimited:
+      return evidence > kBackoffEvidence ? Phase::kBackoff : phase_;
+    case Phase::kBackoff:
+      if (evidence >= kRefutingEvidence && !is_test_complete(pool)) return phase_;
+      [[fallthrough]];
+    case Phase::kCompete:
+      return evidence > (now - lossy_path_time_ < kRepeatedTestTime ? kBackoffEvidence : kConfirmingEvidence)
+                 ? Phase::kHold
+                 : Phase::kUnlimited;
+    case Phase::kHold:
+      // Severe random loss would look the same.
+      if (get_fit().capacity < std::min(capacity_, needs_.audio_rate) * kMinUntestedFallShare &&
+          period_delay_ < kMaxTestedDelay)
+        return Phase::kBackoff;
+      if (is_capacity_ample) return now - phase_start_time_ < kCapacityLifetime ? phase_ : Phase::kUnlimited;
+      return evidence < kMinHoldEvidence || is_probe_due(now) ? Phase::kProbe : phase_;
+    case Phase::kProbe:
+      if (evidence > kProbeEndEvidence) return Phase::kHold;
+      // The copies for severe loss need a multiple of the media's cost at once.
+      if ((evidence < kMinHoldEvidence && get_fit().random_loss > kMaxUsualLoss) ||
+          capacity_ >= std::max(needs_.media_cost, probe_start_capacity_) * kSufficientHeadroom)
+        return Phase::kUnlimited;
+      return is_capacity_ample ? Phase::kHold : phase_;
+  }
+  return phase_;
+}
+
+bool CapacityEstimator::is_test_complete(const LanePool& pool) const {
+  const Delivery test = pool.sum_delivery({phase_start_time_, phase_start_time_});
+  const bool has_feedback = test.duration >= kMinTestDuration && test.datagram_count >= kMinTestDatagramCount;
+  return test.duration >= kMaxTestDuration ||
+         (model_.get_evidence() > kConclusiveEvidence && (has_feedback || queue_delay_ > kMaxTestedDelay));
+}
+
+bool CapacityEstimator::is_probe_due(Instant now) const {
+  const bool has_displaced_flows = peak_demand_ > capacity_ * kUnprobedHeadroom;
+  const Duration interval = needs_.media_cost < capacity_ * kMaxFittingShare && !has_displaced_flows
+                                ? kFittingProbeInterval
+                                : kProbeInterval * std::min(failed_probe_count_ + 1, kMaxProbeIntervalCount);
+  return now - phase_start_time_ >= interval && queue_delay_ < kMaxProbedQueueDelay && !is_bottleneck_full_;
+}
+
+void CapacityEstimator::enter_phase(Instant now, Phase phase) {
+  if (is_probing())
+    failed_probe_count_ = capacity_ > probe_start_capacity_ * kSufficientHeadroom ? 0 : failed_probe_count_ + 1;
+  if (phase == Phase::kUnlimited) {
+    if (is_backing_off()) lossy_path_time_ = now;
+    model_.reject_bottleneck(kRefutingEvidence);
+  } else if (phase == Phase::kBackoff && phase_ == Phase::kHold) {
+    model_.limit_evidence(capacity_, 0);
+    displaced_capacity_ = capacity_;
+  } else if (phase == Phase::kHold) {
+    displaced_capacity_ = {};
+  } else if (phase == Phase::kProbe) {
+    model_.limit_evidence(get_fit().capacity, kProbeStartEvidence);
+    probe_rate_ = probe_start_capacity_ = capacity_ = get_fit().capacity;
+  }
+  phase_ = phase;
+  phase_start_time_ = now;
+}
+
+void CapacityEstimator::continue_probe(Instant now, const LanePool& pool) {
+  const DataRate throughput = measure_throughput(now, pool, kProbeThroughputWindow);
+  if (throughput > probe_start_capacity_ * kMinCapacityRise) capacity_ = std::max(capacity_, throughput);
+  const double min_growth = model_.get_evidence() < kMinHoldEvidence ? kRefutedProbeGrowth
+                            : failed_probe_count_ == 0               ? kFirstProbeGrowth
+                                                                     : kRepeatedProbeGrowth;
+  const double growth =
+      std::min(min_growth + kGrowthPerRise * (capacity_ / probe_start_capacity_ - 1), kMaxProbeGrowth);
+  const double step = growth * to_seconds(kTrunkReportInterval) / to_seconds(needs_.round_trip_time + kDetectionDelay);
+  probe_rate_ = std::clamp(probe_rate_ * (1 + step), capacity_, capacity_ * kMaxProbeLead);
+}
+
+DataRate CapacityEstimator::get_send_rate() const {
+  if (is_probing()) return probe_rate_;
+  if (is_backing_off() && needs_.audio_rate > capacity_ * kMaxBackoffAudioShare && period_delay_ < kMaxTestedDelay &&
+      !needs_.follows_outage)
+    return needs_.audio_rate * kAudioTestGain;
+  const double gain = (is_backing_off() ? kBackoffGain : 1) - to_seconds(queue_delay_) / to_seconds(kDrainTime);
+  return capacity_ * std::clamp(gain, kMinGain, kHoldGain);
+}
+
+bool CapacityEstimator::is_policed() const {
+  return get_capacity() > DataRate() && !is_competing() && buffer_delay_ < kMaxPolicerDelay;
+}
+
+bool CapacityEstimator::needs_reports() const {
+  return phase_ != Phase::kUnlimited || (model_.get_evidence() > kReportingEvidence && is_bottleneck_full_);
+}
+
+}  // namespace wovenline
