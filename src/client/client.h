@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/client_types.h"
+#include "client/messages/message_result.h"
 #include "clock/time_bounds.h"
 #include "common/datagram.h"
 #include "wire/ticket.h"
@@ -30,7 +31,8 @@ class Client {
 
   // The deadline starts age before now, even if an earlier call has passed a later time. A video frame above its
   // layer's admitted rate is dropped whole. Of audio, only the excess packets are dropped.
-  SendResult send_frame(Instant now, Layer layer, std::span<const Bytes> payloads, Duration age = {});
+  SendResult send_frame(Instant now, Layer layer, std::span<const Bytes> payloads, Duration age = {},
+                        bool is_key_frame = false);
   SendResult send_packet(Instant now, Layer layer, Bytes payload) { return send_frame(now, layer, {&payload, 1}); }
   void receive_datagram(Instant now, const NetworkPath& source, MutableBytes datagram);
   Instant poll(Instant now, DatagramSink& sink);
@@ -39,13 +41,25 @@ class Client {
 
   // Returns the next packet that is provably within its deadline at now, so now is read just before each call.
   std::optional<ReceivedPacket> pop_packet(Instant now);
-  // Counts packet, the last result of pop_packet, as late. No datagram may have been received since.
-  void discard_popped_packet(const ReceivedPacket& packet);
+  // Counts the last result of pop_packet as late. No datagram may have been received since.
+  void discard_popped_packet();
   std::optional<ClientEvent> pop_event();
+
+  // bytes has 1 to kMaxDataMessageSize bytes. Returns nullopt if too many messages await their result.
+  std::optional<DataMessageId> send_message(Instant now, Bytes bytes);
+  std::optional<ByteVector> pop_message();
+  std::optional<MessageResult> pop_message_result();
+  bool has_message_result() const;
 
   // Asks the other participant for a key frame.
   void request_key_frame(Instant now, Layer layer);
   void set_layer_paused(Layer layer, bool paused);
+  // Stops or resumes a video layer at the other participant.
+  void set_layer_subscribed(Layer layer, bool is_subscribed);
+  // Adds a network, or changes its configuration.
+  void set_network(NetworkId id, const NetworkConfig& config);
+  // Moves the call to another network, and then calls ClientConfig::close_network.
+  void remove_network(Instant now, NetworkId id);
   // The application's own clock read utc between start_time and end_time. Due every kApplicationClockInterval.
   void add_clock_sample(Instant start_time, const TimeBounds& utc, Instant end_time);
   // Up to delay of a round trip of the last kLocalDelayWindow was spent in this device: between poll and the

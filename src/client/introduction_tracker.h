@@ -5,42 +5,43 @@
 namespace wovenline {
 
 // Adds the CallerIntroduction to the heartbeats of one link and role until the relay has it, and keeps
-// CallContext::counted_quality current.
+// counted_quality and confirmed_primary of the CallContext current.
 class IntroductionTracker {
  public:
-  void complete_heartbeat(CallContext& context, CallerHeartbeat& heartbeat) {
-    if (!is_introduced_) heartbeat.introduction = {context.counted_quality, context.relays, describe_instance(context)};
-    if (unanswered_) return;
-    unanswered_ = {heartbeat.sequence, context.instance.start_time.has_value(),
-                   heartbeat.primary ? std::optional(heartbeat.quality) : std::nullopt};
+  void complete_heartbeat(CallContext& context, RelayId relay, CallerHeartbeat& heartbeat) {
+    heartbeat.uptime_ms = context.get_uptime_ms();
+    // A failover counts once the new primary has answered, so that it stands for a recorded session.
+    const bool changes_primary = heartbeat.primary && !context.has_ended && context.confirmed_primary != relay &&
+                                 context.confirmed_primary != kNoRelay;
+    heartbeat.quality.failover_count = context.get_failover_count() + changes_primary;
+    if (!is_introduced_) heartbeat.introduction = {context.counted_quality, context.relays};
+    newest_ = {heartbeat.sequence, relay, heartbeat.primary ? std::optional(heartbeat.quality) : std::nullopt};
+    if (!unanswered_) unanswered_ = newest_;
   }
 
   void record_answer(CallContext& context, uint32_t heartbeat_sequence) {
     if (!unanswered_ || heartbeat_sequence < unanswered_->sequence) return;
-    is_introduced_ = unanswered_->has_start_time;
-    context.counted_quality = unanswered_->primary_quality.value_or(context.counted_quality);
+    is_introduced_ = true;
+    // After an outage, the relay has counted far more than the oldest heartbeat said.
+    if (heartbeat_sequence == newest_.sequence) unanswered_ = newest_;
+    if (unanswered_->primary_quality) {
+      context.counted_quality = *unanswered_->primary_quality;
+      context.confirmed_primary = unanswered_->relay;
+    }
     unanswered_.reset();
   }
 
  private:
   struct SentHeartbeat {
     uint32_t sequence;
-    bool has_start_time;
+    RelayId relay;
     std::optional<ReceptionCounts> primary_quality;
   };
-
-  static CallerInstance describe_instance(CallContext& context) {
-    CallerInstance& instance = context.instance;
-    const std::optional<TimeBounds> bounds = context.clock.estimate_time(context.start_time);
-    if (bounds && !instance.start_time)
-      instance.start_time = bounds->earliest + (bounds->latest - bounds->earliest) / 2;
-    instance.age_ms = context.get_uptime_ms();
-    return instance;
-  }
 
   bool is_introduced_ = false;
   // The oldest heartbeat since the last answer.
   std::optional<SentHeartbeat> unanswered_;
+  SentHeartbeat newest_{};
 };
 
 }  // namespace wovenline

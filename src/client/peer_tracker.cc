@@ -18,22 +18,16 @@ constexpr Duration kSettlingTime = 1200ms;
 constexpr Duration kPeerSilenceTimeout = 500ms;
 // As many packets as kAudioSilenceTime. At 15% loss on each of four hops, fewer are under repair at one time.
 constexpr int kLossyMissingCount = 10;
-// The loss is over when the newest five packets have arrived.
-constexpr uint32_t kNewestPacketsMask = 0b11111;
 // Below the time in which audio at kMaxAudioPacketsPerSecond uses half of the sequence numbers.
 constexpr Duration kAudioWindowLifetime = 1min;
 
 // No audio arrives, although reports may.
 bool is_outage(const AudioWindow& window) { return std::countr_one(window.missing_mask) >= kLossyMissingCount; }
 
-bool is_lossy(const AudioWindow& window) {
-  return std::popcount(window.missing_mask) >= kLossyMissingCount && (window.missing_mask & kNewestPacketsMask) != 0;
-}
-
 }  // namespace
 
 PeerTracker::PeerTracker(const CallContext& context)
-    : context_(context), location_{.relays = context.ticket.peer_relays}, last_arrival_time_(context.now) {}
+    : context_(context), relays_(context.ticket.peer_relays), last_arrival_time_(context.now) {}
 
 bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival& arrival) {
   // Video can take another route than audio and reports, so it does not end a silence.
@@ -45,7 +39,7 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   if (!has_received_from_peer() || get_silence_duration() > kLongSilenceTime) first_arrival_time_ = now;
   if (get_silence_duration() > kAudioWindowLifetime) audio_epoch_.reset();
   last_arrival_time_ = now;
-  last_send_time_ = arrival.send_time;
+  last_send_time_ = {header.epoch, arrival.uptime, arrival.local_send_time};
   const bool is_late = now - arrival.local_send_time > kDeliveryDeadline;
   newest_send_time_ = std::max(newest_send_time_, arrival.local_send_time);
   if (header.stream == Stream::kAudio) {
@@ -53,71 +47,68 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
     audio_send_time_ = std::max(audio_send_time_, arrival.local_send_time);
     if (!is_late) audio_window_.mark_received(header.sequence);
   }
-  if (!header.route.empty() && !is_late)
-    ingresses_.record_arrival(now, header.route.front(), arrival.local_send_time, header.stream == Stream::kReport);
-  if (!header.route.empty() && !is_late && header.route.front() == get_primary_relay())
-    record_primary_path(header.route.back());
-  // Send times cannot order reports: they go back when the peer changes its time scale.
+  std::optional<uint16_t> audio_sequence;
+  if (header.stream == Stream::kAudio) {
+    audio_sequence = header.sequence;
+  } else if (arrival.report || (header.epoch == report_epoch_ && header.sequence == report_sequence_)) {
+    audio_sequence = (arrival.report ? *arrival.report : report_).sent_counts[to_index(Layer::kAudio)];
+    record_audio_sequence(header.epoch, *audio_sequence, arrival.local_send_time);
+  }
+  receipts_.record_arrival(now, header, audio_sequence.value_or(audio_window_.newest_sequence - AudioWindow::kSize),
+                           now - arrival.local_send_time);
   const bool is_reordered = header.epoch == report_epoch_ && now - report_arrival_time_ < kLongSilenceTime &&
                             static_cast<int16_t>(header.sequence - report_sequence_) < 0;
   if (!arrival.report || is_reordered) return false;
   report_ = *arrival.report;
   is_close_of_other_epoch_ = false;
   if (!report_.closed) close_location_time_.reset();
-  record_audio_sequence(header.epoch, report_.last_sequences[to_index(Layer::kAudio)], arrival.local_send_time);
   peer_silence_start_time_ = report_.peer_silent ? std::min(peer_silence_start_time_, now) : kNever;
   if (std::exchange(report_epoch_, header.epoch) != header.epoch) report_epoch_time_ = now;
   report_sequence_ = header.sequence;
   report_local_send_time_ = arrival.local_send_time;
   report_arrival_time_ = now;
-  if (!report_.relays.empty()) location_ = {arrival.send_time, report_.relays};
+  if (!report_.relays.empty()) {
+    relays_ = report_.relays;
+    location_time_ = last_send_time_;
+  }
   return true;
 }
 
-void PeerTracker::record_primary_path(RelayId egress) {
-  auto path = std::ranges::find(primary_paths_, egress, &PrimaryPath::egress);
-  if (path == primary_paths_.end()) path = std::ranges::min_element(primary_paths_, {}, &PrimaryPath::arrival_time);
-  *path = {get_primary_relay(), egress, context_.now};
-}
-
-bool PeerTracker::is_primary_delivering_through(RelayId egress) const {
-  return std::ranges::any_of(primary_paths_, [&](const PrimaryPath& path) {
-    return path.ingress == get_primary_relay() && path.egress == egress &&
-           context_.now - path.arrival_time <= kEvidenceWindow;
-  });
+void PeerTracker::record_duplicate(const PacketHeader& header) {
+  if (header.epoch == audio_epoch_ && !audio_window_.is_missing(header.sequence))
+    receipts_.record_arrival(context_.now, header, header.sequence, std::nullopt);
 }
 
 void PeerTracker::record_audio_sequence(uint32_t epoch, uint16_t sequence, Instant send_time) {
-  if (std::exchange(audio_epoch_, epoch) != epoch) audio_window_ = {.newest_sequence = sequence};
+  if (std::exchange(audio_epoch_, epoch) != epoch) {
+    audio_window_ = {.newest_sequence = sequence};
+    receipts_.clear();
+  }
   if (!audio_window_.advance_to(sequence)) return;
   audio_advance_time_ = context_.now;
   audio_send_time_ = std::max(audio_send_time_, send_time);
 }
 
 void PeerTracker::record_location(const CallerLocation& location) {
-  if (!location.closed_epoch || !location.relays.empty()) {
+  const InstanceTime time = location.get_time(context_.now);
+  const bool is_heard_instance = location.instance_id == report_epoch_;
+  if (!location.hang_up) {
     // Otherwise the call is closed until the next instance is heard, so that the time between them is no loss.
-    if (is_close_of_other_epoch_ && close_location_time_ && location.time > *close_location_time_) {
+    if (is_close_of_other_epoch_ && close_location_time_ && time.is_after(*close_location_time_)) {
       close_location_time_.reset();
       report_.closed = false;
     }
-  } else if (location.closed_epoch == report_epoch_ || location.time > std::max(location_.time, last_send_time_)) {
-    is_close_of_other_epoch_ = location.closed_epoch != report_epoch_ && (!report_.closed || is_close_of_other_epoch_);
-    close_location_time_ = location.time;
+  } else if (is_heard_instance || (time.is_after(location_time_) && time.is_after(last_send_time_))) {
+    is_close_of_other_epoch_ = !is_heard_instance && (!report_.closed || is_close_of_other_epoch_);
+    close_location_time_ = time;
     report_.closed = has_received_from_peer();
-    const std::optional<TimeBounds> time = context_.clock.estimate_time(context_.now);
-    close_time_ = time && is_in_clock_range(location.time.time_since_epoch())
-                      ? context_.now - (time->latest - location.time)
-                      : kNever;
   }
-  if (location.time > location_.time && !location.relays.empty()) location_ = location;
+  if (location.relays.empty() || !time.is_after(location_time_)) return;
+  relays_ = location.relays;
+  location_time_ = time;
 }
 
 bool PeerTracker::is_report_fresh() const { return context_.now - report_arrival_time_ <= kReportSilenceTime; }
-
-AttachmentList PeerTracker::list_confirmed_relays() const {
-  return is_report_fresh() ? report_.delivering_ingress_relays : AttachmentList{};
-}
 
 Reception PeerTracker::get_peer_reception() const {
   // A peer that has been running for longer is degraded only if this caller has restarted in mid-call.
@@ -131,21 +122,21 @@ Reception PeerTracker::get_peer_reception() const {
   return std::min(report_.reception, Reception::kUnreachable);
 }
 
-const AudioLoss* PeerTracker::get_reported_loss() const {
+const AudioWindow* PeerTracker::get_reported_loss() const {
   return is_report_fresh() && report_.audio_loss ? &*report_.audio_loss : nullptr;
 }
 
 bool PeerTracker::is_either_caller_silent() const {
-  const AudioLoss* loss = get_reported_loss();
+  const AudioWindow* loss = get_reported_loss();
   return is_peer_silent() || (is_audio_lossy() && is_outage(audio_window_)) ||
-         (is_report_fresh() && report_.peer_silent) || (loss != nullptr && is_outage(loss->window));
+         (is_report_fresh() && report_.peer_silent) || (loss != nullptr && is_outage(*loss));
 }
 
 bool PeerTracker::is_either_flow_lossy() const { return is_audio_lossy() || is_sent_audio_lossy(); }
 
 bool PeerTracker::is_sent_audio_lossy() const {
-  const AudioLoss* loss = get_reported_loss();
-  return loss != nullptr && is_lossy(loss->window);
+  const AudioWindow* loss = get_reported_loss();
+  return loss != nullptr && loss->is_lossy();
 }
 
 bool PeerTracker::is_call_settled() const { return last_arrival_time_ - first_arrival_time_ >= kSettlingTime; }
@@ -158,12 +149,14 @@ bool PeerTracker::was_peer_sending_audio() const {
 bool PeerTracker::is_peer_silent() const {
   // When a link narrows, the video ahead of the audio in its queue keeps arriving.
   const Duration video_silence = context_.now - last_video_time_;
-  return get_silence_duration() > kReportSilenceTime ||
+  return context_.now >= get_silence_timeout() ||
          (was_peer_sending_audio() && std::min(get_silence_duration(), video_silence) > kAudioSilenceTime);
 }
 
+Instant PeerTracker::get_silence_timeout() const { return last_arrival_time_ + kReportSilenceTime + 1us; }
+
 bool PeerTracker::is_audio_lossy() const {
-  return context_.now - audio_advance_time_ <= kReportSilenceTime && is_lossy(audio_window_);
+  return context_.now - audio_advance_time_ <= kReportSilenceTime && audio_window_.is_lossy();
 }
 
 std::optional<AudioWindow> PeerTracker::find_audio_loss() const {
@@ -172,8 +165,9 @@ std::optional<AudioWindow> PeerTracker::find_audio_loss() const {
   return has_stalled || is_audio_lossy() ? std::optional(audio_window_) : std::nullopt;
 }
 
-AttachmentList PeerTracker::list_delivering_ingress_relays() const {
-  return ingresses_.list_delivering_relays(context_.now, get_primary_relay());
+ReceiptList PeerTracker::list_receipts() const {
+  return is_peer_silent() ? ReceiptList{}
+                          : receipts_.list_receipts(context_.now, audio_window_.newest_sequence, get_primary_relay());
 }
 
 }  // namespace wovenline

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/flow_receiver.h"
-#include "client/ingress_table.h"
+#include "client/paths/receipt_table.h"
 
 namespace wovenline {
 
@@ -10,6 +10,9 @@ namespace wovenline {
 inline constexpr Duration kLongSilenceTime = 2s;
 // Silence is suspicious after this long while the peer sends audio.
 inline constexpr Duration kAudioSilenceTime = 200ms;
+// Replaces kReportInterval in an idle call. Each interval takes three wake-ups: the tick, the relay's answer and the
+// peer's report. One lost report does not make the peer unreachable.
+inline constexpr Duration kIdleReportInterval = 375ms;
 
 class PeerTracker {
  public:
@@ -17,26 +20,30 @@ class PeerTracker {
 
   // Returns true if arrival holds a report that is now the newest.
   bool record_arrival(const PacketHeader& header, const PacketArrival& arrival);
+  // The egress has removed the body of this audio packet, because another pair has delivered it.
+  void record_duplicate(const PacketHeader& header);
   void record_location(const CallerLocation& location);
 
   // The peer's relays, its primary first.
-  const AttachmentList& get_relays() const { return location_.relays; }
-  RelayId get_primary_relay() const { return location_.relays.empty() ? kNoRelay : location_.relays.front(); }
+  const AttachmentList& get_relays() const { return relays_; }
+  RelayId get_primary_relay() const { return relays_.empty() ? kNoRelay : relays_.front(); }
+  // The instance of the newest report; 0 before the first, and while the peer has closed the call.
+  InstanceId get_running_instance() const { return report_.closed ? 0 : report_epoch_; }
+  // For a packet to egress.
+  Recipient select_recipient(Stream stream, RelayId egress) const {
+    if (stream >= Stream::kReport) return {};
+    const InstanceId instance_id = get_running_instance();
+    return {instance_id, instance_id == 0 ? egress : kNoRelay};
+  }
   const PeerReport& get_report() const { return report_; }
   bool is_report_fresh() const;
   // Whether the relays report a close of a peer that this caller has never heard. It may have opened the call again
   // beyond a partition.
   bool has_unheard_close() const { return close_location_time_ && !has_received_from_peer(); }
-  // When the peer closed the call, on this caller's clock; kNever until its last location has arrived.
-  Instant get_close_time() const { return close_location_time_ ? close_time_ : kNever; }
-  // When the peer sent its newest report, on this caller's clock.
-  Instant get_report_time() const { return report_local_send_time_; }
-  // This caller's relays through which the peer receives it on time, best first; empty without a fresh report.
-  AttachmentList list_confirmed_relays() const;
   // The peer's view of this caller, once it has had time to hear it.
   Reception get_peer_reception() const;
   // What the peer lacks of this caller's audio; null unless a fresh report says so.
-  const AudioLoss* get_reported_loss() const;
+  const AudioWindow* get_reported_loss() const;
 
   bool has_received_from_peer() const { return first_arrival_time_ != kNever; }
   // Whether the peer has been heard for long enough that both callers have seen each other's reports.
@@ -50,6 +57,8 @@ class PeerTracker {
   // Whether the peer was sending audio when it was last heard.
   bool was_peer_sending_audio() const;
   bool is_peer_silent() const;
+  // When the absence of reports makes is_peer_silent true.
+  Instant get_silence_timeout() const;
   // Whether nothing arrives in one direction, or none of its audio.
   bool is_either_caller_silent() const;
   // Whether about a third of the newest audio is missing: of the peer's, of this caller's, or of either.
@@ -58,28 +67,18 @@ class PeerTracker {
   bool is_either_flow_lossy() const;
   // The peer's audio that has arrived, if its packets have stopped or many are missing.
   std::optional<AudioWindow> find_audio_loss() const;
-  AttachmentList list_delivering_ingress_relays() const;
-  // That list holds only the best of them.
-  bool is_delivering_ingress(RelayId relay) const { return ingresses_.is_delivering(context_.now, relay); }
-  // Whether a packet has recently arrived on time from the peer's primary through this caller's relay egress.
-  bool is_primary_delivering_through(RelayId egress) const;
+  // Empty while the peer is silent.
+  ReceiptList list_receipts() const;
 
  private:
-  struct PrimaryPath {
-    RelayId ingress = kNoRelay;
-    RelayId egress = kNoRelay;
-    Instant arrival_time = kDistantPast;
-  };
-
-  void record_primary_path(RelayId egress);
   void record_audio_sequence(uint32_t epoch, uint16_t sequence, Instant send_time);
 
   const CallContext& context_;
-  CallerLocation location_;
+  AttachmentList relays_;
+  InstanceTime location_time_;
   PeerReport report_;
-  Instant close_time_ = kNever;
   // Set while the peer's newest location is a close.
-  std::optional<MeshTime> close_location_time_;
+  std::optional<InstanceTime> close_location_time_;
   // The instance that was last heard is not known to have closed.
   bool is_close_of_other_epoch_ = false;
   uint32_t report_epoch_ = 0;
@@ -93,13 +92,12 @@ class PeerTracker {
   Instant first_arrival_time_ = kNever;
   Instant last_arrival_time_;
   // The send time of the packet of last_arrival_time_.
-  MeshTime last_send_time_;
+  InstanceTime last_send_time_;
   Instant last_video_time_ = kDistantPast;
   Instant newest_send_time_ = kDistantPast;
   // When the peer sent its newest audio packet, or the first report that counted it.
   Instant audio_send_time_ = kDistantPast;
-  IngressTable ingresses_;
-  std::array<PrimaryPath, AttachmentList::kCapacity> primary_paths_;
+  ReceiptTable receipts_;
   std::optional<uint32_t> audio_epoch_;
   AudioWindow audio_window_;
   Instant audio_advance_time_ = kDistantPast;

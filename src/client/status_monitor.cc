@@ -14,19 +14,20 @@ constexpr Duration kLossDecisionDelay = 300ms;
 
 bool is_mesh_fault(StatusReason reason) {
   return reason == StatusReason::kNoRoute || reason == StatusReason::kCongestion ||
-         reason == StatusReason::kPathTooSlow;
+         reason == StatusReason::kPathTooSlow || reason == StatusReason::kClockUncertain;
 }
 
 }  // namespace
 
-bool StatusMonitor::update_status(Instant now, std::optional<StatusReason> end_reason, Instant end_time) {
+bool StatusMonitor::update_status(Instant now, const AccessView& access, std::optional<StatusReason> end_reason,
+                                  Instant end_time) {
   monitor_.set_call_ended(std::min(now, end_time), end_reason.has_value());
   if (is_mesh_fault(get_reason())) monitor_.record_blocked_time(now - update_time_);
   update_time_ = now;
   update_reception(now);
-  monitor_.update_counts(now);
+  monitor_.judge_windows(now);
   const StatusWithReason status =
-      end_reason ? StatusWithReason{CallStatus::kUnreachable, *end_reason} : compute_status();
+      end_reason ? StatusWithReason{CallStatus::kUnreachable, *end_reason} : compute_status(access);
   if (get_status() == CallStatus::kConnected && status.first == CallStatus::kUnreachable) outage_start_time_ = now;
   if (end_reason || status.first == CallStatus::kDegraded) outage_start_time_ = kDistantPast;
   if (status.first == CallStatus::kConnected && now - outage_start_time_ < kLossDecisionDelay) return false;
@@ -44,28 +45,32 @@ void StatusMonitor::update_reception(Instant now) {
   // The reason lasts as long as the losses that it caused degrade the call.
   is_receive_path_too_slow_ = now - slow_path_time_ <= (reception_ == Reception::kDegraded ? kLossLifetime : 0s) &&
                               reception_ != Reception::kGood;
+  is_receive_clock_uncertain_ = reception_ != Reception::kGood &&
+                                proof_.was_clock_uncertain_since(
+                                    now - (reception_ == Reception::kDegraded ? kLossLifetime : kUnreachableTimeout));
 }
 
-bool StatusMonitor::is_send_path_too_slow() const {
-  return sender_.get_uplink_cost() + attachments_.get_primary()->get_state().route_delay > kDeliveryDeadline ||
+bool StatusMonitor::is_send_path_too_slow(const AccessView& access) const {
+  return access.uplink_cost + access.notice->route_delay > kDeliveryDeadline ||
          (peer_.get_report().path_too_slow && peer_.get_silence_duration() < kUnreachableTimeout);
 }
 
-StatusMonitor::StatusWithReason StatusMonitor::compute_status() const {
-  if (attachments_.get_ticket_rejection()) return {CallStatus::kUnreachable, StatusReason::kTicketExpired};
+StatusMonitor::StatusWithReason StatusMonitor::compute_status(const AccessView& access) const {
+  if (access.is_ticket_rejected) return {CallStatus::kUnreachable, StatusReason::kTicketExpired};
   const Reception worst = std::max(reception_, peer_.get_peer_reception());
   if (worst == Reception::kGood) {
     return {peer_.has_received_from_peer() ? CallStatus::kConnected : CallStatus::kConnecting, StatusReason::kNone};
   }
   const CallStatus status = worst == Reception::kDegraded ? CallStatus::kDegraded : CallStatus::kUnreachable;
-  if (attachments_.get_primary() == nullptr || !attachments_.has_healthy_relay())
-    return {status, StatusReason::kNoRelay};
-  const ServiceState& service = attachments_.get_primary()->get_state().service;
+  if (access.notice == nullptr) return {status, StatusReason::kNoRelay};
+  const ServiceState& service = access.notice->service;
   if (service.route_layer_count == 0) return {status, StatusReason::kCongestion};
-  if (is_receive_path_too_slow_ || is_send_path_too_slow()) return {status, StatusReason::kPathTooSlow};
+  if (is_receive_clock_uncertain_ ||
+      (peer_.get_report().clock_uncertain && peer_.get_silence_duration() < kUnreachableTimeout))
+    return {status, StatusReason::kClockUncertain};
+  if (is_receive_path_too_slow_ || is_send_path_too_slow(access)) return {status, StatusReason::kPathTooSlow};
   // A route to a standby of the peer is of no use if the peer is cut off from that standby.
-  const bool is_peer_cut_off =
-      attachments_.get_primary()->get_state().is_peer_region_unreachable && status == CallStatus::kUnreachable;
+  const bool is_peer_cut_off = access.notice->is_peer_region_unreachable && status == CallStatus::kUnreachable;
   if (!service.has_route || is_peer_cut_off) return {status, StatusReason::kNoRoute};
   if (reception_ != worst) return {status, StatusReason::kSendLoss};
   return {status, worst == Reception::kDegraded ? StatusReason::kReceiveLoss : StatusReason::kPeerSilent};

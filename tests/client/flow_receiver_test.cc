@@ -8,25 +8,20 @@
 namespace wovenline {
 namespace {
 
-constexpr MeshTime kStartTime{500'000h};
+constexpr Duration kStartTime{500'000h};
 
-// The receiver's clock bound is 10 ms wide on each side.
+// The sender's clock equals the receiver's, and the proof costs 10 ms.
 class FlowReceiverTest : public testing::Test {
  protected:
   FlowReceiverTest() { set_time(1s); }
 
-  void set_time(Duration elapsed) {
-    context.now = Instant{elapsed};
-    context.clock.add_sample(
-        {context.now - 20ms, {kStartTime + elapsed - 10ms, kStartTime + elapsed - 10ms}, context.now});
-  }
+  void set_time(Duration elapsed) { context.now = Instant{elapsed}; }
 
   void receive_packet(FlowReceiver& target, Duration send_time, uint16_t sequence, uint32_t epoch = 1) {
-    const PacketHeader header{.epoch = epoch,
-                              .sequence = sequence,
-                              .send_time_ms = static_cast<uint16_t>(to_whole_milliseconds(kStartTime + send_time))};
+    PacketHeader header{.epoch = epoch, .sequence = sequence, .send_time_ms = static_cast<uint32_t>(send_time / 1ms)};
+    header.translation.emplace().add_link(-10ms, {}, {});
     ByteVector body(1 + kSealTagSize);
-    FlowCipher({}, 0, 1).seal_payload(header, kStartTime + send_time, ByteVector{42}, body);
+    FlowCipher({}, 0, 1).seal_payload(header, send_time, ByteVector{42}, body);
     target.receive_packet({header, body});
   }
 
@@ -86,11 +81,11 @@ TEST_F(FlowReceiverTest, ReplayIsRefusedHoweverOftenTheSenderRestarts) {
   }
 }
 
-TEST_F(FlowReceiverTest, OnlyAConsecutiveEpochContinuesTheSequenceNumbers) {
+TEST_F(FlowReceiverTest, OnlyTheSameEpochContinuesTheSequenceNumbers) {
   ASSERT_TRUE(is_delivered(990ms, 7, 1));
   ASSERT_TRUE(is_delivered(991ms, 107, 5000));
   EXPECT_EQ(receiver.get_monitor().get_counts(context.now).expected_packets[0], 2);
-  ASSERT_TRUE(is_delivered(992ms, 110, 5001));
+  ASSERT_TRUE(is_delivered(992ms, 110, 5000));
   EXPECT_EQ(receiver.get_monitor().get_counts(context.now).expected_packets[0], 5);
 }
 
@@ -128,16 +123,27 @@ TEST(DuplicateFilterTest, AgreesWithASetAcrossWrapsReorderingAndOutages) {
   }
 }
 
+// The peer starts at the same time.
+ReceptionMonitor make_connected_monitor(Instant start_time) {
+  ReceptionMonitor monitor(start_time);
+  monitor.select_instance(start_time, 0, start_time);
+  return monitor;
+}
+
+void deliver_packet(ReceptionMonitor& monitor, Instant now, Layer layer, uint16_t sequence) {
+  monitor.record_delivery(now, {layer, sequence, now});
+}
+
 TEST(ReceptionMonitorTest, FiveLossesInFiveSecondsDegradeAndFourDoNot) {
   for (int loss_count : {4, 5}) {
-    ReceptionMonitor monitor(Instant{-1s});
+    ReceptionMonitor monitor = make_connected_monitor(Instant{-1s});
     bool was_degraded = false;
     for (int index = 0; index < 1000; ++index) {
       const Instant now{index * 20ms};
       const auto sequence = static_cast<uint16_t>(65'400 + index);
       if (index % 45 != 10 || index / 45 >= loss_count) {
-        monitor.record_sent(now, now, Layer::kAudio, sequence);
-        monitor.record_delivered(now, Layer::kAudio, sequence);
+        monitor.record_packet(now, now, Layer::kAudio, sequence);
+        deliver_packet(monitor, now, Layer::kAudio, sequence);
       }
       was_degraded = monitor.is_audio_degraded(now) || was_degraded;
     }
@@ -154,20 +160,20 @@ struct AudioTrace {
 
 // Plays 60 s of audio and reports. With uses_dtx, talk spurts and pauses last 2 s on average.
 AudioTrace play_lossy_audio(Random& random, Duration frame_duration, bool uses_dtx, double loss_fraction) {
-  ReceptionMonitor monitor(Instant{-1s});
+  ReceptionMonitor monitor = make_connected_monitor(Instant{-1s});
   AudioTrace trace;
   uint16_t sequence = 65'000;
   bool is_talking = true;
   for (Duration time = 0s; time < 60s; time += 10ms) {
     const Instant now{time + 50ms};
-    if (time % 250ms == 0s) monitor.record_sent(time == 0s ? Instant{} : now, Instant{time}, Layer::kAudio, sequence);
+    if (time % 250ms == 0s) monitor.record_packet(time == 0s ? Instant{} : now, Instant{time}, Layer::kAudio, sequence);
     if (uses_dtx && random.draw_chance(0.005)) is_talking = !is_talking;
     if (is_talking && time % frame_duration == 0s) {
       ++sequence;
       trace.packets[time] = random.draw_chance(loss_fraction);
       if (!trace.packets[time]) {
-        monitor.record_sent(now, Instant{time}, Layer::kAudio, sequence);
-        monitor.record_delivered(now, Layer::kAudio, sequence);
+        monitor.record_packet(now, Instant{time}, Layer::kAudio, sequence);
+        deliver_packet(monitor, now, Layer::kAudio, sequence);
       }
     }
     if (time % 50ms == 0s && monitor.is_audio_degraded(now)) trace.degraded_times.insert(now.time_since_epoch());
@@ -205,12 +211,15 @@ TEST(ReceptionMonitorTest, ShortFramesAreNotDegradedByLossUnderOnePercent) {
 
 TEST(ReceptionMonitorTest, LossIsNoticedAfterAnOutageThatWrapsTheSequenceNumber) {
   for (const int outage_packet_count : {40'000, 70'000}) {
-    ReceptionMonitor monitor(Instant{-1s});
+    ReceptionMonitor monitor = make_connected_monitor(Instant{-1s});
     const int end_index = outage_packet_count + 1000;
     for (int index = 0; index <= end_index; index += index == 300 ? outage_packet_count : 1) {
       if (index > 300 && index % 10 == 1) continue;
-      monitor.record_sent(Instant{index * 20ms}, Instant{index * 20ms}, Layer::kAudio, index);
-      monitor.record_delivered(Instant{index * 20ms}, Layer::kAudio, index);
+      if (index % 12 == 0)
+        monitor.record_report(Instant{index * 20ms}, Instant{index * 20ms},
+                              {.sent_counts = {static_cast<uint32_t>(index)}});
+      monitor.record_packet(Instant{index * 20ms}, Instant{index * 20ms}, Layer::kAudio, index);
+      deliver_packet(monitor, Instant{index * 20ms}, Layer::kAudio, index);
     }
     EXPECT_TRUE(monitor.is_audio_degraded(Instant{end_index * 20ms}));
     EXPECT_EQ(monitor.get_counts(Instant{end_index * 20ms}).expected_packets[0], end_index + 1);
@@ -219,24 +228,24 @@ TEST(ReceptionMonitorTest, LossIsNoticedAfterAnOutageThatWrapsTheSequenceNumber)
 
 TEST(ReceptionMonitorTest, LostLastVideoPacketIsAFreezeOnlyIfTheCallGoesOn) {
   for (const Duration end_time : {2100ms, 3000ms}) {
-    ReceptionMonitor monitor(Instant{});
+    ReceptionMonitor monitor = make_connected_monitor(Instant{});
     for (uint16_t sequence = 0; sequence < 250; ++sequence) {
       const Instant now{sequence * 20ms};
-      if (sequence <= 100) monitor.record_sent(now, now, Layer::kVideo0, sequence);
-      if (sequence < 100) monitor.record_delivered(now, Layer::kVideo0, sequence);
+      if (sequence < 100) deliver_packet(monitor, now, Layer::kVideo0, sequence);
+      monitor.record_report(now, now,
+                            {.rates_kbit_s = {64, 300}, .sent_counts = {0, std::min<uint32_t>(sequence, 100)}});
       monitor.set_call_ended(now, now >= Instant{end_time});
-      monitor.update_counts(now);
     }
     EXPECT_EQ(monitor.get_counts(Instant{5s}).video_freeze_count, end_time > 2500ms ? 1 : 0);
   }
 }
 
-TEST(ReceptionMonitorTest, CountsLossesAcrossAnEpochOnlyIfTheSequenceContinues) {
+TEST(ReceptionMonitorTest, CountsLossesOnlyWithinTheSequenceNumbersOfOneInstance) {
   for (const uint16_t next_sequence : {125, 9000, 50}) {
-    ReceptionMonitor monitor(Instant{-1s});
-    monitor.record_sent(Instant{}, Instant{}, Layer::kAudio, 100);
-    monitor.start_epoch(Instant{500ms});
-    monitor.record_sent(Instant{500ms}, Instant{500ms}, Layer::kAudio, next_sequence);
+    ReceptionMonitor monitor = make_connected_monitor(Instant{-1s});
+    monitor.record_packet(Instant{}, Instant{}, Layer::kAudio, 100);
+    monitor.select_instance(Instant{500ms}, next_sequence - 125, Instant{-1s});
+    monitor.record_packet(Instant{500ms}, Instant{500ms}, Layer::kAudio, next_sequence);
     EXPECT_EQ(monitor.is_audio_degraded(Instant{1s}), next_sequence == 125) << next_sequence;
   }
 }
@@ -244,13 +253,13 @@ TEST(ReceptionMonitorTest, CountsLossesAcrossAnEpochOnlyIfTheSequenceContinues) 
 TEST(ReceptionMonitorTest, LossesInTheFirstSecondOfARestartedPeerDoNotDegrade) {
   for (const Duration outage_end : {800ms, 1200ms}) {
     ReceptionMonitor monitor(Instant{-10s});
-    monitor.record_peer_uptime(Instant{10ms}, 1);
+    monitor.select_instance(Instant{}, 0, Instant{});
     bool was_degraded = false;
     for (uint16_t sequence = 0; sequence < 200; ++sequence) {
       const Instant now{sequence * 20ms};
       if (sequence == 0 || now >= Instant{outage_end}) {
-        monitor.record_sent(now, now, Layer::kAudio, sequence);
-        monitor.record_delivered(now, Layer::kAudio, sequence);
+        monitor.record_packet(now, now, Layer::kAudio, sequence);
+        deliver_packet(monitor, now, Layer::kAudio, sequence);
       }
       was_degraded = monitor.is_audio_degraded(now) || was_degraded;
     }
@@ -263,13 +272,14 @@ TEST(ReceptionMonitorTest, LossesInTheFirstSecondOfARestartedPeerDoNotDegrade) {
 bool play_audio(ReceptionMonitor& monitor, Duration peer_start, Duration first_time,
                 const std::set<Duration>& lost_times = {}) {
   bool was_degraded = false;
-  monitor.record_peer_uptime(Instant{first_time},
-                             std::min<int64_t>((first_time - peer_start) / kUptimeUnit, UINT8_MAX));
+  monitor.select_instance(Instant{first_time}, 0, Instant{peer_start});
+  monitor.record_report(Instant{first_time}, Instant{first_time},
+                        {.sent_counts = {static_cast<uint32_t>((first_time - peer_start) / 20ms)}});
   for (Duration time = first_time; time < 4s; time += 20ms) {
-    const auto sequence = static_cast<uint16_t>(time / 20ms);
+    const auto sequence = static_cast<uint16_t>((time - peer_start) / 20ms);
     if (!lost_times.contains(time)) {
-      monitor.record_sent(Instant{time}, Instant{time}, Layer::kAudio, sequence);
-      monitor.record_delivered(Instant{time}, Layer::kAudio, sequence);
+      monitor.record_packet(Instant{time}, Instant{time}, Layer::kAudio, sequence);
+      deliver_packet(monitor, Instant{time}, Layer::kAudio, sequence);
     }
     was_degraded = monitor.is_audio_degraded(Instant{time}) || was_degraded;
   }
@@ -309,12 +319,12 @@ TEST_F(FlowReceiverTest, PacketsBeforeTheFirstSequenceNumberDoNotHideLaterLoss) 
 }
 
 TEST(ReceptionMonitorTest, BacklogThatIsDroppedAfterAReportIsAGap) {
-  ReceptionMonitor monitor(Instant{});
+  ReceptionMonitor monitor = make_connected_monitor(Instant{});
   for (int index = 0; index <= 250; index += index == 100 ? 150 : 1) {
     const Instant now{index * 20ms};
-    if (index == 250) monitor.record_sent(now - 1ms, now - 1ms, Layer::kAudio, 100);
-    monitor.record_sent(now, now, Layer::kAudio, index);
-    monitor.record_delivered(now, Layer::kAudio, index);
+    if (index == 250) monitor.record_packet(now - 1ms, now - 1ms, Layer::kAudio, 100);
+    monitor.record_packet(now, now, Layer::kAudio, index);
+    deliver_packet(monitor, now, Layer::kAudio, index);
   }
   EXPECT_NEAR(monitor.get_counts(Instant{5s}).longest_audio_gap_ms, 3000, 20);
 }

@@ -1,19 +1,14 @@
 // The observations from which a caller decides that a relay does not carry its call.
 #include <gmock/gmock.h>
 
-#include "client/echo_monitor.h"
-#include "client/ingress_table.h"
-#include "client/link_quality.h"
+#include "client/paths/echo_monitor.h"
+#include "client/paths/link_meter.h"
+#include "client/paths/receipt_table.h"
+#include "client/paths/route_table.h"
 #include "wire/peer_report.h"
 
 namespace wovenline {
 namespace {
-
-using testing::ElementsAre;
-using testing::IsEmpty;
-
-constexpr RelayId kPrimary = 1;
-constexpr RelayId kStandby = 2;
 
 TEST(EchoMonitorTest, TwoAnswersWithoutAnEchoMarkABlackHoleUntilItForwards) {
   EchoMonitor monitor;
@@ -38,76 +33,115 @@ TEST(EchoMonitorTest, AnswersToHeartbeatsWithoutAProbeAndRepeatedAnswersDoNotCou
   EXPECT_FALSE(monitor.is_black_hole());
 }
 
-TEST(IngressTableTest, PrimaryThatLacksAReportIsNotHeardUntilItCatchesUp) {
-  IngressTable table;
-  table.record_arrival(Instant{50ms}, kPrimary, Instant{0ms}, false);
-  table.record_arrival(Instant{150ms}, kStandby, Instant{100ms}, true);
-  EXPECT_THAT(table.list_delivering_relays(Instant{290ms}, kPrimary), ElementsAre(kPrimary, kStandby));
-  EXPECT_THAT(table.list_delivering_relays(Instant{310ms}, kPrimary), ElementsAre(kStandby));
-  table.record_arrival(Instant{320ms}, kPrimary, Instant{260ms}, false);
-  EXPECT_THAT(table.list_delivering_relays(Instant{320ms}, kPrimary), ElementsAre(kPrimary, kStandby));
-  EXPECT_THAT(table.list_delivering_relays(Instant{730ms}, kPrimary), IsEmpty());
-}
+// The sender's RouteTable, and the ReceiptTable of its peer. All pairs have egress 9.
+class PairEvidenceTest : public testing::Test {
+ protected:
+  static constexpr RelayId kEgress = 9;
+  struct Outcome {
+    RelayId ingress;
+    bool is_delivered = true;
+    // Empty if the egress removes the body.
+    std::optional<Duration> delay = 100ms;
+  };
 
-TEST(IngressTableTest, AudioThatArrivesOnlyThroughAFasterStandbyIsNoEvidenceAgainstThePrimary) {
-  IngressTable table;
-  table.record_arrival(Instant{80ms}, kPrimary, Instant{0ms}, true);
-  for (Instant time{40ms}; time < Instant{300ms}; time += 20ms)
-    table.record_arrival(time + 50ms, kStandby, time, false);
-  EXPECT_THAT(table.list_delivering_relays(Instant{340ms}, kPrimary), ElementsAre(kPrimary, kStandby));
-}
-
-TEST(IngressTableTest, ListsThePrimaryAndTheTwoFastestOfManyRelays) {
-  IngressTable table;
-  for (RelayId relay = 9; relay >= kPrimary; --relay)
-    table.record_arrival(Instant{200ms - relay * 10ms}, relay, Instant{0ms}, true);
-  EXPECT_THAT(table.list_delivering_relays(Instant{200ms}, kPrimary), ElementsAre(kPrimary, 9, 8));
-}
-
-TEST(LinkQualityTest, LongPathIsNotCongestedButAQueueOrLossIs) {
-  LinkQuality quality;
-  quality.record_measurement(Instant{}, 250ms, 0.02);
-  EXPECT_FALSE(quality.is_congested());
-  EXPECT_FALSE(quality.exceeds_max_cost());
-  quality.record_measurement(Instant{}, 250ms, 0.2);
-  EXPECT_TRUE(quality.is_congested());
-  EXPECT_TRUE(quality.exceeds_max_cost());
-  quality.record_measurement(Instant{}, 350ms, 0);
-  EXPECT_TRUE(quality.is_congested());
-}
-
-TEST(LinkQualityTest, LinkThatWasDialledThroughAQueueDoesNotDisproveIt) {
-  LinkQuality primary;
-  primary.record_measurement(Instant{}, 100ms, 0);
-  primary.record_measurement(Instant{}, 300ms, 0);
-  LinkQuality standby;
-  standby.record_measurement(Instant{}, 290ms, 0);
-  EXPECT_FALSE(standby.avoids_queue_of(primary));
-  standby.record_measurement(Instant{}, 110ms, 0);
-  EXPECT_TRUE(standby.avoids_queue_of(primary));
-}
-
-TEST(LinkQualityTest, DelayThatLastsTwentySecondsIsALongerPath) {
-  LinkQuality quality;
-  quality.record_measurement(Instant{}, 10ms, 0);
-  for (Instant time{1s}; time <= Instant{20s}; time += 1s) {
-    quality.record_measurement(time, 90ms, 0);
-    EXPECT_EQ(quality.has_queue(), time < Instant{20s});
+  void send_audio(int packet_count, const std::vector<Outcome>& outcomes) {
+    for (int index = 0; index < packet_count; ++index) {
+      now_ += 20ms;
+      ++sequence_;
+      for (const auto& [ingress, is_delivered, delay] : outcomes) {
+        routes_.find_or_add_row(ingress, kEgress).record_sent_audio(now_, sequence_);
+        if (is_delivered) receipts_.record_arrival(now_, {.route = {ingress, kEgress}}, sequence_, delay);
+      }
+    }
   }
+  ReceiptList list_receipts() const { return receipts_.list_receipts(now_, sequence_, 1); }
+  bool is_valid(RelayId ingress) {
+    routes_.record_receiver_report(now_, list_receipts());
+    return routes_.find_or_add_row(ingress, kEgress).validator.is_valid();
+  }
+
+  Instant now_{100s};
+  uint16_t sequence_ = 65'500;
+  RouteTable routes_;
+  ReceiptTable receipts_;
+};
+
+TEST_F(PairEvidenceTest, PairWhoseAudioArrivesOnlyThroughAnotherIsInDoubtUntilItCatchesUp) {
+  send_audio(40, {{1}});
+  EXPECT_TRUE(is_valid(1));
+  send_audio(10, {{1, false}, {2}});
+  EXPECT_FALSE(is_valid(1));
+  EXPECT_TRUE(is_valid(2));
+  send_audio(10, {{1}, {2}});
+  EXPECT_TRUE(is_valid(1));
 }
 
-TEST(LinkQualityTest, DistantLinkDisprovesAQueueByAnUndelayedHeartbeatAfterItsStart) {
-  LinkQuality primary;
-  primary.record_measurement(Instant{}, 70ms, 0);
-  primary.record_measurement(Instant{2s}, 150ms, 0);
-  LinkQuality standby;
-  standby.record_measurement(Instant{}, 120ms, 0);
-  standby.record_heartbeat(Instant{1500ms}, Instant{1620ms});
-  EXPECT_FALSE(standby.avoids_queue_of(primary));
-  standby.record_heartbeat(Instant{2s}, Instant{2200ms});
-  EXPECT_FALSE(standby.avoids_queue_of(primary));
-  standby.record_heartbeat(Instant{3s}, Instant{3125ms});
-  EXPECT_TRUE(standby.avoids_queue_of(primary));
+TEST_F(PairEvidenceTest, FasterDuplicatesAreNoEvidenceAgainstAPair) {
+  send_audio(40, {{1}});
+  send_audio(40, {{2, true, 50ms}, {1, true, std::nullopt}});
+  EXPECT_TRUE(is_valid(1));
+}
+
+TEST_F(PairEvidenceTest, RemovedDuplicatesDoNotValidateALatePair) {
+  send_audio(1, {{1, true, 410ms}});
+  send_audio(40, {{2}, {1, true, std::nullopt}});
+  EXPECT_FALSE(is_valid(1));
+}
+
+TEST_F(PairEvidenceTest, LossIsNoticedAfterARoundTripOfASecond) {
+  send_audio(40, {{1}});
+  ASSERT_TRUE(is_valid(1));
+  send_audio(12, {{1, false}});
+  const ReceiptList receipts = list_receipts();
+  send_audio(50, {{1, false}});
+  routes_.record_receiver_report(now_, receipts);
+  EXPECT_EQ(routes_.find_or_add_row(1, kEgress).validator.get_state(), PathState::kSuspect);
+}
+
+TEST_F(PairEvidenceTest, ReportListsThePrimaryAndTheFastestOfManyPairs) {
+  std::vector<Outcome> outcomes;
+  for (RelayId ingress = 1; ingress <= 8; ++ingress) outcomes.push_back({ingress, true, 300ms - ingress * 10ms});
+  send_audio(40, outcomes);
+  std::vector<RelayId> ingresses;
+  for (const PairReceipt& receipt : list_receipts()) ingresses.push_back(receipt.ingress);
+  EXPECT_EQ(ingresses, (std::vector<RelayId>{1, 8, 7, 6, 5}));
+}
+
+class LinkMeterTest : public testing::Test {
+ protected:
+  // Each direction has 10 datagrams every 100 ms, of which the second loses lost_count.
+  void run_link(Duration duration, Duration round_trip_time, bool is_interrupted, uint64_t lost_count = 0) {
+    for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
+      counts_[0] = {counts_[0].total + 10, counts_[0].delivered + 10};
+      counts_[1] = {counts_[1].total + 10, counts_[1].delivered + 10 - lost_count};
+      meter_.add_sample(now_, round_trip_time, counts_, is_interrupted);
+    }
+  }
+
+  Instant now_{100s};
+  std::array<DatagramCounts, 2> counts_;
+  LinkMeter meter_;
+};
+
+TEST_F(LinkMeterTest, LongPathHasNoQueueAndTheWorseDirectionGivesTheLoss) {
+  run_link(5s, 250ms, false, 3);
+  EXPECT_EQ(meter_.get_queue_delay(), 0ms);
+  EXPECT_NEAR(meter_.get_estimate().loss_fraction, 0.3, 0.03);
+}
+
+TEST_F(LinkMeterTest, DelayThatLastsTwentySecondsIsALongerPath) {
+  run_link(5s, 40ms, false);
+  run_link(9s, 200ms, true);
+  EXPECT_EQ(meter_.get_queue_delay(), 160ms);
+  run_link(11s, 200ms, true);
+  EXPECT_EQ(meter_.get_queue_start_time(), kNever);
+}
+
+TEST_F(LinkMeterTest, DelayWithWhichTheCallIsWholeIsNoQueue) {
+  run_link(5s, 40ms, false);
+  run_link(2s, 120ms, false);
+  run_link(1s, 120ms, true);
+  EXPECT_EQ(meter_.get_queue_delay(), 0ms);
 }
 
 TEST(AudioWindowTest, TracksMissingPacketsAcrossTheWrapOfSequenceNumbers) {

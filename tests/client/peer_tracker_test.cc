@@ -11,7 +11,7 @@ TEST(PeerTrackerTest, NewestReportIsChosenBySequenceNumberEvenIfItsSendTimeGoesB
   PeerTracker peer(context);
   const auto receive_report = [&](uint16_t sequence, Duration send_time) {
     return peer.record_arrival({.stream = Stream::kReport, .epoch = 1, .sequence = sequence},
-                               {kMeshScale, MeshTime{send_time}, context.now, PeerReport{}});
+                               {kMeshScale, send_time, context.now, PeerReport{}});
   };
   EXPECT_TRUE(receive_report(65'535, 10ms));
   EXPECT_TRUE(receive_report(1, 9ms));
@@ -25,10 +25,12 @@ TEST(PeerTrackerTest, LaterLocationEndsOnlyTheCloseOfAnUnheardInstance) {
     SeededEntropy entropy{1};
     CallContext context{.entropy = entropy, .random = Random(1)};
     PeerTracker peer(context);
-    peer.record_arrival({.stream = Stream::kReport, .epoch = 1}, {kMeshScale, MeshTime{1s}, context.now, PeerReport{}});
-    peer.record_location({MeshTime{2s}, {}, closed_epoch});
+    peer.record_arrival({.stream = Stream::kReport, .epoch = 1}, {kMeshScale, 1s, context.now, PeerReport{}});
+    context.now += 1s;
+    peer.record_location({.uptime_ms = 2000, .hang_up = HangUp{}, .instance_id = closed_epoch});
     ASSERT_TRUE(peer.get_report().closed);
-    peer.record_location({.time = MeshTime{3s}});
+    context.now += 1s;
+    peer.record_location({.instance_id = 9000});
     EXPECT_EQ(peer.get_report().closed, closed_epoch == 1);
   }
 }
@@ -41,8 +43,7 @@ TEST(PeerTrackerTest, AudioLossIsDetectedAfterAnOutageOfOverHalfTheSequenceRange
   const auto receive_audio = [&](int advance) {
     sequence += advance;
     context.now += advance * 20ms;
-    peer.record_arrival({.stream = Stream::kAudio, .epoch = 1, .sequence = sequence},
-                        {kMeshScale, MeshTime{}, context.now});
+    peer.record_arrival({.stream = Stream::kAudio, .epoch = 1, .sequence = sequence}, {kMeshScale, 0s, context.now});
   };
   receive_audio(1);
   receive_audio(40'000);

@@ -1,0 +1,59 @@
+// The longest time without delivered audio, less the time for which the sender paused in it.
+#pragma once
+
+#include "flow/reception_counters.h"
+
+namespace wovenline {
+
+// The usual interval of audio packets, assumed until the peer's is measured.
+inline constexpr Duration kAssumedAudioInterval = 20ms;
+
+class AudioGapMeter {
+ public:
+  // The first contact with a sending instance, whose newest packet is index.
+  void start_instance(Instant now, Instant send_time, PacketIndex index) { last_ = {now, send_time, index}; }
+
+  void record_delivery(Instant now, Instant send_time, PacketIndex index) {
+    if (!last_) return start_instance(now, send_time, index);
+    const Duration send_span = send_time - last_->send_time;
+    const int64_t packet_count = index - last_->index;
+    record_gap(now - last_->time - (packet_count > 0 ? get_pause(send_span, packet_count) : 0us));
+    if (packet_count == 1 && send_span <= kMaxAudioInterval)
+      interval_ += (send_span - interval_) / kIntervalSampleCount;
+    last_ = packet_count > 0 ? Delivery{now, send_time, index} : Delivery{now, last_->send_time, last_->index};
+  }
+
+  void record_gap(Duration gap) { longest_gap_ = std::max(longest_gap_, gap); }
+
+  // Includes the gap that lasts at end_time, by when the sender has sent the packets up to last_index.
+  Duration get_longest_gap(Instant end_time, PacketIndex last_index) const {
+    // Until their deadline, the packets since the last delivery may be under way.
+    if (!last_ || last_index <= last_->index || end_time - last_->time <= kDeliveryDeadline) return longest_gap_;
+    const Duration span = end_time - last_->time;
+    return std::max(longest_gap_, span - get_pause(span, last_index - last_->index));
+  }
+
+ private:
+  struct Delivery {
+    Instant time;
+    Instant send_time;
+    PacketIndex index;
+  };
+
+  // Above the longest audio frame, 120 ms.
+  static constexpr Duration kMaxAudioInterval = 150ms;
+  // Averages over the bursts of a sender that hands over several packets at once.
+  static constexpr int kIntervalSampleCount = 16;
+
+  // The part of span that packet_count packets do not fill, if it exceeds a quarter's error of interval_.
+  Duration get_pause(Duration span, int64_t packet_count) const {
+    const Duration audio_duration = packet_count * interval_;
+    return span > (audio_duration - interval_) * 5 / 4 + kMaxAudioInterval ? span - audio_duration : 0us;
+  }
+
+  std::optional<Delivery> last_;
+  Duration interval_ = kAssumedAudioInterval;
+  Duration longest_gap_{};
+};
+
+}  // namespace wovenline

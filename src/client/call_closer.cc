@@ -1,0 +1,81 @@
+#include "client/call_closer.h"
+
+#include "client/client.h"
+
+namespace wovenline {
+namespace {
+
+// At 15% loss, all are lost in 3 of 1,000 closes.
+constexpr int kCloseCopyCount = 3;
+
+}  // namespace
+
+void CallCloser::stop_instance(InstanceEnd end) {
+  end_ = end;
+  context_.has_ended = true;
+  context_.heartbeat.is_closed = true;
+  close_time_ = next_close_time_ = context_.now;
+  standbys_at_close_ = attachments_.list_standbys();
+  context_.dials_for_close = context_.confirmed_primary != kNoRelay && !attachments_.empty();
+  if (sender_.can_send() || context_.dials_for_close) close_deadline_ = context_.now + kCloseTimeout;
+}
+
+void CallCloser::close_call(DatagramSink& sink) {
+  stop_instance(InstanceEnd::kClosed);
+  is_hang_up_ = true;
+  // The process may end at once, so the copies do not wait for the time for which a link defers or paces them.
+  for (int copy_index = 0; copy_index < kCloseCopyCount; ++copy_index) {
+    send_close_messages(close_time_, sink);
+    attachments_.poll(sink);
+    context_.now += kDeferralLimit;
+    attachments_.poll(sink);
+  }
+}
+
+Instant CallCloser::poll_close(DatagramSink& sink) {
+  // No relay accepts a new link of a deleted call.
+  if (context_.now >= close_deadline_ || (context_.revocation_time != kNever && !attachments_.has_healthy_relay()))
+    return kNever;
+  if (context_.now >= next_close_time_) {
+    // After an outage of the caller, a standby may just answer first. So the primary gets one more interval.
+    const std::optional<RelayId> standby = find_confirming_standby();
+    if (std::exchange(had_confirming_standby_, standby.has_value()) && !confirming_relay_) confirming_relay_ = standby;
+    // A new session first needs a heartbeat, by which the relay orders this instance.
+    RelayConnection* primary = attachments_.get_primary();
+    if (primary != nullptr && primary->get_state().sequence == 0 && !confirming_relay_) {
+      primary->send_heartbeat();
+      next_close_time_ = context_.now + kReportInterval;
+    } else {
+      send_close_messages(context_.now, sink);
+    }
+  }
+  return std::min({attachments_.poll(sink), next_close_time_, close_deadline_});
+}
+
+// Returns a standby that has acknowledged the close, if the primary has not and is suspect.
+std::optional<RelayId> CallCloser::find_confirming_standby() const {
+  const auto has_acknowledged = [this](const RelayConnection* connection) {
+    return connection->get_link()->get_last_acknowledged_send_time() > close_time_;
+  };
+  const RelayConnection* primary = attachments_.get_primary();
+  if (primary != nullptr && (primary->is_healthy() || has_acknowledged(primary))) return std::nullopt;
+  for (const RelayConnection* standby : standbys_at_close_) {
+    if (has_acknowledged(standby)) return standby->get_contact().id;
+  }
+  return std::nullopt;
+}
+
+void CallCloser::send_close_messages(Instant send_time, DatagramSink& sink) {
+  next_close_time_ = context_.now + kReportInterval;
+  if (is_hang_up_ && sender_.can_send()) reports_.send_report(send_time, send_time - close_time_);
+  // In one datagram, the Detach would come first.
+  attachments_.poll(sink);
+  Detach detach{.quality = context_.heartbeat.quality,
+                .confirming_relay = confirming_relay_,
+                .end = end_,
+                .end_uptime_ms = static_cast<uint32_t>((close_time_ - context_.start_time) / 1ms)};
+  if (is_hang_up_) detach.hang_up = {sender_.get_sent_counts()};
+  attachments_.send_to_all(detach);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,45 @@
+// Ends an instance. It repeats the final counts until a relay confirms them, and tells the peer of a hang-up.
+#pragma once
+
+#include "client/report_sender.h"
+
+namespace wovenline {
+
+class CallCloser {
+ public:
+  CallCloser(CallContext& context, AttachmentSet& attachments, const FlowSender& sender, ReportSender& reports)
+      : context_(context), attachments_(attachments), sender_(sender), reports_(reports) {}
+
+  // See Client for both.
+  void close_call(DatagramSink& sink);
+  Instant poll_close(DatagramSink& sink);
+  // The call is deleted, or this instance is replaced.
+  void stop_instance(InstanceEnd end);
+  InstanceEnd get_end() const { return end_; }
+  void record_confirmation() { close_deadline_ = kDistantPast; }
+  void remove_connections() {
+    standbys_at_close_ = {};
+    attachments_.remove_all();
+  }
+
+ private:
+  std::optional<RelayId> find_confirming_standby() const;
+  void send_close_messages(Instant send_time, DatagramSink& sink);
+
+  CallContext& context_;
+  AttachmentSet& attachments_;
+  const FlowSender& sender_;
+  ReportSender& reports_;
+  InstanceEnd end_ = InstanceEnd::kNone;
+  // The application has closed the call before anything else ended it.
+  bool is_hang_up_ = false;
+  Instant close_time_ = kNever;
+  Instant next_close_time_ = kNever;
+  Instant close_deadline_ = kDistantPast;
+  // Valid until remove_connections.
+  ConnectionList standbys_at_close_;
+  std::optional<RelayId> confirming_relay_;
+  bool had_confirming_standby_ = false;
+};
+
+}  // namespace wovenline

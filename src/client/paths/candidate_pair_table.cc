@@ -1,0 +1,268 @@
+#include "client/paths/candidate_pair_table.h"
+
+#include "client/paths/link_failure.h"
+#include "common/assertion.h"
+
+namespace wovenline {
+namespace {
+
+// More than a pair gets while several take turns.
+constexpr double kMinAudioCount = 5;
+// A relay polices reports to 35 a second.
+constexpr Duration kMinProbeInterval = 70ms;
+
+}  // namespace
+
+void CandidatePairTable::update_plan(Instant now, const PathList& paths, const AttachmentList& egresses,
+                                     const ReceiptList& reverse_receipts, const CallConditions& conditions) {
+  now_ = now;
+  paths_ = paths;
+  conditions_ = conditions;
+  plan_ = {plan_.selected, plan_.selected};
+  if (paths.empty()) return;
+  routes_.advance_time(now);
+  routes_.record_reverse_receipts(reverse_receipts);
+  follow_egresses(egresses);
+  if (const std::optional<Candidate> selected = find_candidate(plan_.selected)) {
+    selected_ = *selected;
+  } else {
+    const AccessPath* best =
+        std::ranges::min(paths, {}, [](const AccessPath* path) { return std::pair(!path->is_valid(), path->cost); });
+    select_candidate({best, &routes_.find_or_add_row(best->relay, plan_.selected.egress)});
+  }
+  outage_start_time_ = selected_.route->validator.is_valid() ? kNever : std::min(outage_start_time_, now);
+  // Each step overrides the plan of the one before it.
+  run_trials();
+  recover_route();
+  recover_link();
+  WOVENLINE_ASSERT(plan_.duplicate != plan_.original, "a duplicate takes another pair than its original");
+}
+
+// The peer withdraws a relay whose link has failed, and the mesh delivers through the next one already.
+void CandidatePairTable::follow_egresses(const AttachmentList& egresses) {
+  if (egresses.empty()) return;
+  const AttachmentList previous = std::exchange(egresses_, egresses);
+  const RelayId egress = plan_.selected.egress;
+  const bool is_withdrawn =
+      !egresses.contains(egress) && (previous.contains(egress) || (!is_selected_valid() && previous != egresses));
+  // The peer may have left its primary for the fault that this direction has too.
+  const bool is_abandoned = !is_selected_valid() && previous.front() == egress && egresses.front() != egress;
+  if (!is_withdrawn && !is_abandoned && !previous.empty()) return;
+  plan_.selected.egress = plan_.original.egress = std::ranges::min(egresses, {}, [this](RelayId relay) {
+    const auto has_path = [&](bool is_valid) {
+      return std::ranges::any_of(paths_, [&](const AccessPath* path) {
+        return path->relay == relay && !path->is_remote && path->has_link() && path->is_valid() == is_valid;
+      });
+    };
+    return has_path(false) && !has_path(true);
+  });
+  selection_time_ = now_;
+  if (conditions_.is_audio_missing) plan_.replay_start_time = kDistantPast;
+}
+
+void CandidatePairTable::select_candidate(const Candidate& candidate) {
+  selected_ = candidate;
+  plan_ = {
+      .selected = candidate.get_pair(), .original = candidate.get_pair(), .replay_start_time = plan_.replay_start_time};
+  selection_time_ = now_;
+  if (candidate.is_valid()) outage_start_time_ = kNever;
+  promotion_time_ = impairment_start_time_ = kNever;
+  replacement_ = {};
+  fallback_pair_ = {};
+  trial_.reset();
+}
+
+void CandidatePairTable::set_fallback(const Candidate& candidate, Duration duration) {
+  fallback_pair_ = candidate.get_pair();
+  fallback_end_time_ = now_ + duration;
+}
+
+void CandidatePairTable::recover_link() {
+  const AccessPath& failing = *selected_.path;
+  const Instant promotion_time = std::exchange(promotion_time_, kNever);
+  if (failing.doubt_time == kNever && !failing.is_silent) return;
+  const LinkFailure failure(now_, failing, paths_, conditions_);
+  const PathList alternatives = failure.list_alternatives(selected_.route->validator.get_estimate().delay);
+  if (alternatives.empty()) return;
+  const auto make_candidate = [&](const AccessPath& path) {
+    // Callers that share a relay learn of its failure before they hear of each other's move.
+    const RelayId egress = plan_.selected.egress == failing.relay ? path.relay : plan_.selected.egress;
+    return Candidate{&path, &routes_.find_or_add_row(path.relay, egress)};
+  };
+  const Candidate best = make_candidate(failure.choose_first_path(alternatives));
+  if (failure.is_replaced_by(*best.path)) {
+    plan_.original = best.get_pair();
+    plan_.duplicate.reset();
+  } else {
+    plan_.original = plan_.selected;
+    plan_.duplicate = best.get_pair();
+  }
+  if (const AccessPath* second = failure.choose_second_path(alternatives, *best.path))
+    plan_.duplicate = make_candidate(*second).get_pair();
+  // A path that has answered delivers its replay, and a narrow link has no room for another.
+  if (promotion_time == kNever || conditions_.has_spare_rate)
+    plan_.replay_start_time = failing.is_black_hole ? kDistantPast : failing.acknowledged_time;
+  // The outages of a radio come in groups.
+  if (!failure.shares_network(*best.path)) set_fallback(best, kPairTimeouts.evidence_lifetime);
+
+  const std::optional<Duration> delay = failure.get_promotion_delay(*best.path);
+  if (!delay) return;
+  promotion_time_ = std::min(promotion_time, now_ + *delay);
+  if (now_ < promotion_time_) return;
+  record_failure(selected_, best);
+  select_candidate(best);
+}
+
+// A relay to which both callers are attached needs no route.
+bool CandidatePairTable::is_likely_valid(const Candidate& candidate) const {
+  const RouteRow& route = *candidate.route;
+  return candidate.is_valid() || route.is_reverse_valid ||
+         (route.ingress == route.egress && egresses_.contains(route.egress) &&
+          candidate.path->get_round_trip_time() < kDeliveryDeadline && candidate.path->doubt_time == kNever);
+}
+
+void CandidatePairTable::recover_route() {
+  const TimedPair replacement = std::exchange(replacement_, {});
+  if (selected_.route->validator.is_valid() && !conditions_.is_starved_of_cpu) return;
+  std::vector<Candidate> candidates = list_candidates();
+  // Such a link may cross the trunk's bottleneck, where nothing sheds it, or its cut, which it would flood afterwards.
+  std::erase_if(candidates, [this](const Candidate& candidate) {
+    const AccessPath& path = *candidate.path;
+    const bool may_be_cut = path.acknowledged_time + 2 * kMaxJitter < outage_start_time_;
+    return path.is_remote && &path != selected_.path &&
+           (may_be_cut || (conditions_.is_mesh_congested && path.shares_bottleneck(conditions_.is_route_narrow)));
+  });
+  if (conditions_.is_starved_of_cpu) {
+    for (const Candidate& candidate : candidates) {
+      if (candidate.path->invites_caller && candidate.route->egress == plan_.selected.egress)
+        return select_candidate(candidate);
+    }
+    return;
+  }
+  // A route that has returned from a cut loses much until its backlog has drained, which a bypass would prevent.
+  if (conditions_.scope == RecoveryScope::kNone && conditions_.is_mesh_congested && selected_.route->has_receipt &&
+      !conditions_.is_route_narrow)
+    return;
+  // A trial of another link to the same relay tests whether the fault is the route's at all.
+  if (candidates.empty() || plan_.is_duplicate_exempt) return;
+  if (trial_ && trial_->motive == Motive::kRoute && conditions_.is_route_narrow) return;
+  const auto has_audio = [](const Candidate& candidate) {
+    return candidate.is_valid() && candidate.route->validator.get_estimate().sample_count >= kMinAudioCount;
+  };
+  const Candidate best = std::ranges::min(candidates, {}, [&](const Candidate& candidate) {
+    const auto& [path, route] = candidate;
+    const bool is_promising = is_likely_valid(candidate);
+    // Pairs without evidence take turns.
+    return std::tuple(!candidate.is_valid(), !has_audio(candidate), route == selected_.route, !is_promising,
+                      !candidate.is_valid() && !route->is_reverse_valid,
+                      path->is_overloaded || path->is_behind_full_link(), !is_promising && !path->has_route,
+                      is_promising ? std::max(route->validator.get_retry_time(), now_) : route->audio_time,
+                      route->validator.get_estimate().delay > kMaxSafeDelay, get_cost(candidate));
+  });
+  const bool is_full_scope = conditions_.scope == RecoveryScope::kFull;
+  // A pair that carries the audio keeps it when the scope ends. A route that sheds would still pass reports.
+  const bool takes_trunk = !best.path->is_remote && best.route->ingress != best.route->egress;
+  const bool is_replacement =
+      best.is_valid() && (conditions_.scope != RecoveryScope::kNone || !conditions_.is_degraded ||
+                          replacement.pair == best.get_pair() || (!selected_.route->has_receipt && takes_trunk));
+  const bool is_only_route = !selected_.path->has_route && is_likely_valid(best);
+  if (!is_full_scope && !is_replacement && !is_only_route) return;
+  // A new selection has no receipt yet, and the callers of a dead relay would replay their audio to its sibling twice.
+  const bool is_selection_untested = now_ - selection_time_ < kSlowPromotionDelay && !conditions_.is_route_suspect;
+  if (is_selection_untested && (!is_replacement || (conditions_.is_narrow)) && !is_only_route) return;
+  if (is_only_route) {
+    plan_.original = best.get_pair();
+    plan_.duplicate.reset();
+  } else {
+    plan_.duplicate = best.get_pair();
+  }
+  if (is_full_scope && conditions_.is_audio_missing && is_likely_valid(best)) plan_.replay_start_time = kDistantPast;
+  if (!is_replacement) return;
+  plan_.second_egress = best.route->egress;
+  replacement_ = replacement.pair == best.get_pair() ? replacement : TimedPair{best.get_pair(), now_};
+  const bool is_proven = has_audio(best) || now_ - replacement_.start_time >= kPairTimeouts.evidence_lifetime;
+  // The first receipt of a new selection takes a round trip.
+  const Instant receipt_time = selection_time_ + 2 * best.route->validator.get_estimate().delay;
+  // After an outage of either caller's link or a late start, the selected route needs longer than an unused one to
+  // become valid.
+  const Instant recovery_time = selected_.route->has_receipt && conditions_.may_be_stalled
+                                    ? replacement_.start_time + kDeliveryDeadline
+                                    : kDistantPast;
+  const bool has_failed = now_ - std::max({outage_start_time_, receipt_time, recovery_time}) >= kSlowPromotionDelay ||
+                          !selected_.path->has_route;
+  if (!is_proven || !has_failed) return;
+  record_failure(selected_, best);
+  select_candidate(best);
+}
+
+PairList CandidatePairTable::poll_probes(Instant now) {
+  PairList probes;
+  const auto poll_probe = [&](const CandidatePair& pair) {
+    const std::optional<Candidate> candidate = find_candidate(pair);
+    if (candidate && candidate->route->validator.poll_probe(now, kMinProbeInterval) && pair != plan_.original &&
+        pair != plan_.duplicate)
+      probes.push_back(pair);
+  };
+  poll_probe(plan_.original);
+  if (plan_.duplicate) poll_probe(*plan_.duplicate);
+  if (trial_) poll_probe(trial_->pair);
+  poll_probe(replacement_.pair);
+  const bool is_carried = !conditions_.is_interrupted && (is_selected_valid() || replacement_.pair.path_id != 0);
+  if (conditions_.scope == RecoveryScope::kNone || is_carried) return probes;
+
+  const Duration interval =
+      std::clamp((now - outage_start_time_) / 2, kSlowPromotionDelay, kPairTimeouts.evidence_lifetime);
+  if (conditions_.scope == RecoveryScope::kReduced && now - reduced_probe_time_ < interval) return probes;
+  reduced_probe_time_ = now;
+  std::vector<Candidate> candidates = list_candidates();
+  std::ranges::stable_sort(candidates, {}, [&](const Candidate& candidate) {
+    const auto& [path, route] = candidate;
+    const int shared_count = (path->id == plan_.selected.path_id) + (route->egress == plan_.selected.egress);
+    return std::tuple(!route->is_reverse_valid || conditions_.scope != RecoveryScope::kFull,
+                      route->validator.get_probe_time(), !egresses_.contains(route->egress),
+                      route->egress != path->relay, shared_count, get_cost(candidate));
+  });
+  for (const Candidate& candidate : candidates) {
+    if (conditions_.scope == RecoveryScope::kReduced && !probes.empty()) break;
+    const bool has_probe = std::ranges::count(probes, candidate.path->id, &CandidatePair::path_id) > 0;
+    if (!has_probe && !candidate.path->is_overloaded && !candidate.path->is_behind_full_link())
+      poll_probe(candidate.get_pair());
+  }
+  return probes;
+}
+
+std::optional<CandidatePairTable::Candidate> CandidatePairTable::find_candidate(const CandidatePair& pair) {
+  const auto* path = std::ranges::find(paths_, pair.path_id, &AccessPath::id);
+  if (path == paths_.end()) return std::nullopt;
+  return Candidate{*path, &routes_.find_or_add_row((*path)->relay, pair.egress)};
+}
+
+std::vector<CandidatePairTable::Candidate> CandidatePairTable::list_candidates() {
+  std::vector<Candidate> candidates;
+  for (const AccessPath* path : paths_) {
+    if (!path->is_valid()) continue;
+    // The peer's own search may have found this relay, and then no route is needed.
+    routes_.find_or_add_row(path->relay, path->relay);
+    for (const RelayId egress : egresses_) routes_.find_or_add_row(path->relay, egress);
+    for (RouteRow& route : routes_.get_rows()) {
+      const bool may_reach_peer = egresses_.contains(route.egress) || route.egress == path->relay ||
+                                  route.is_reverse_valid || route.validator.is_valid();
+      if (route.ingress == path->relay && may_reach_peer && CandidatePair{path->id, route.egress} != plan_.selected)
+        candidates.push_back({path, &route});
+    }
+  }
+  return candidates;
+}
+
+CandidatePairTable::CarrierRow& CandidatePairTable::find_or_add_carrier(const Carrier& carrier) {
+  const auto known = std::ranges::find(carriers_, carrier, &CarrierRow::carrier);
+  CarrierRow& row = known != carriers_.end() ? *known : carriers_.emplace_back(CarrierRow{carrier});
+  row.validator.advance_time(now_);
+  return row;
+}
+
+std::pair<PathCost, size_t> CandidatePairTable::get_cost(const Candidate& candidate) const {
+  return {candidate.path->cost, std::ranges::find(egresses_, candidate.route->egress) - egresses_.begin()};
+}
+
+}  // namespace wovenline

@@ -1,0 +1,126 @@
+// Chooses the pairs that carry this caller's packets. Each caller chooses for its own direction, and receives on all
+// its paths, so the two never negotiate. docs/failover.md has the states and invariants.
+#pragma once
+
+#include <vector>
+
+#include "client/paths/call_conditions.h"
+#include "client/paths/route_table.h"
+
+namespace wovenline {
+
+// A longer delay from end to end leaves no time for jitter and the clock bounds.
+inline constexpr Duration kMaxSafeDelay = kDeliveryDeadline - 40ms;
+
+using PairList = InlineVector<CandidatePair, kMaxAccessPathCount>;
+
+class CandidatePairTable {
+ public:
+  // A relay must have worked for return_delay before the call moves to it for its cost alone.
+  explicit CandidatePairTable(Duration return_delay) : return_delay_(return_delay) {}
+
+  // egresses are the peer's relays in its order of preference. paths stay valid until the next call.
+  void update_plan(Instant now, const PathList& paths, const AttachmentList& egresses,
+                   const ReceiptList& reverse_receipts, const CallConditions& conditions);
+  // An empty list also stands for a report that is overdue.
+  void record_receiver_report(Instant now, const ReceiptList& receipts) {
+    routes_.record_receiver_report(now, receipts);
+  }
+  void record_sent_audio(Instant now, RelayId ingress, RelayId egress, uint16_t sequence) {
+    routes_.find_or_add_row(ingress, egress).record_sent_audio(now, sequence);
+  }
+  // The pairs outside the plan that get a copy of the next report.
+  PairList poll_probes(Instant now);
+
+  const SendPlan& get_send_plan() const { return plan_; }
+  // When update_plan must run even if no input has changed.
+  Instant get_next_timeout() const { return promotion_time_; }
+  bool is_path_in_use(PathId id) const;
+  // Whether the selected link works so badly that other carriers and ports should be dialled.
+  bool needs_alternatives() const { return needs_alternatives_; }
+  bool needs_port() const { return needs_port_; }
+  bool is_selected_valid() const { return outage_start_time_ == kNever; }
+
+ private:
+  // A row of the table.
+  struct Candidate {
+    const AccessPath* path = nullptr;
+    RouteRow* route = nullptr;
+
+    CandidatePair get_pair() const { return {path->id, route->egress}; }
+    bool is_valid() const { return path->is_valid() && route->validator.is_valid(); }
+  };
+  // What a trial should improve.
+  enum class Motive : uint8_t { kLink, kRoute, kCost };
+  struct Trial {
+    CandidatePair pair;
+    Motive motive = Motive::kCost;
+    Instant start_time;
+    // When the pair was first valid.
+    Instant duplicate_start_time = kNever;
+  };
+  struct TimedPair {
+    CandidatePair pair;
+    Instant start_time = kDistantPast;
+  };
+  struct CarrierRow {
+    Carrier carrier;
+    PathValidator validator{kPairTimeouts};
+    // A throttle passes a burst, so a trial outlasts the time for which the carrier last worked.
+    Instant trial_start_time = kDistantPast;
+    Duration survival_time{};
+  };
+
+  std::optional<Candidate> find_candidate(const CandidatePair& pair);
+  // Every pair but the selected one whose access path is valid.
+  std::vector<Candidate> list_candidates();
+  CarrierRow& find_or_add_carrier(const Carrier& carrier);
+  std::pair<PathCost, size_t> get_cost(const Candidate& candidate) const;
+  void follow_egresses(const AttachmentList& egresses);
+  void select_candidate(const Candidate& candidate);
+  void set_fallback(const Candidate& candidate, Duration duration);
+  // Starts the backoff of what distinguishes failed from other: its carrier, or else its route.
+  void record_failure(const Candidate& failed, const Candidate& other);
+  void recover_link();
+  bool is_likely_valid(const Candidate& candidate) const;
+  void recover_route();
+
+  // These are in candidate_pair_trials.cc.
+  bool is_link_impaired() const;
+  // Whether a trial of candidate needs neither a backoff nor duplicates.
+  bool is_urgent(const Candidate& candidate) const;
+  std::optional<Motive> find_motive(const Candidate& candidate);
+  void start_trial();
+  void continue_trial();
+  bool is_improvement(const Candidate& candidate, Motive motive) const;
+  void run_trials();
+
+  const Duration return_delay_;
+  RouteTable routes_;
+  std::deque<CarrierRow> carriers_;
+  // The arguments of the last update_plan.
+  Instant now_;
+  PathList paths_;
+  AttachmentList egresses_;
+  CallConditions conditions_;
+
+  SendPlan plan_;
+  Candidate selected_;
+  // Since when the selected routes have not been valid.
+  Instant outage_start_time_ = kDistantPast;
+  Instant selection_time_ = kDistantPast;
+  // Set while the selected link is down and another has answered.
+  Instant promotion_time_ = kNever;
+  // The valid pair that carries duplicates while the selected route does not deliver.
+  TimedPair replacement_;
+  Instant reduced_probe_time_ = kDistantPast;
+  Instant impairment_start_time_ = kNever;
+  bool needs_alternatives_ = false;
+  bool needs_port_ = false;
+  std::optional<Trial> trial_;
+  // Carries duplicates while the selected pair is new after a trial, or has just been in doubt.
+  CandidatePair fallback_pair_;
+  Instant fallback_end_time_ = kDistantPast;
+};
+
+}  // namespace wovenline

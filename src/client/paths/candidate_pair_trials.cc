@@ -1,0 +1,227 @@
+// Moves a call that works to a better pair, after that pair has carried duplicates.
+#include "client/paths/candidate_pair_table.h"
+
+namespace wovenline {
+namespace {
+
+// Twice the loss of a bad mobile link leaves no room for video, even while repair saves the audio.
+constexpr double kImpairedLossFraction = 0.25;
+// A link is impaired, and a trial carries duplicates, for at least this long. It outlasts a burst of loss.
+constexpr Duration kObservationTime = 1s;
+// A carrier that has worked for longer was not passed by the burst of a throttle.
+constexpr Duration kMaxSurvivalTime = 16s;
+// The video of a moved call regains its rate in half of this time. A trunk that cannot hold it shows that in the other.
+constexpr Duration kFallbackTime = 4s;
+// The delays of two pairs over one physical path differ by less.
+constexpr Duration kDelayTolerance = 20ms;
+
+// Whether the limit that other has met may not apply to path, although they share a network.
+bool may_avoid_limit(const AccessPath& path, const AccessPath& other) {
+  return path.carrier != other.carrier || (other.is_remote && path.region != other.region);
+}
+
+// The link to a remote relay begins with the last mile, so a link within the region can be no worse.
+bool is_prefix(const AccessPath& path, const AccessPath& other) {
+  return other.is_remote && !path.is_remote && path.carrier == other.carrier;
+}
+
+bool has_room(const AccessPath& path, bool is_route_narrow) {
+  return path.is_remote ? !path.shares_bottleneck(is_route_narrow) : !path.is_congested();
+}
+
+bool is_faster(const AccessPath& path, const AccessPath& other) {
+  // A queue on the caller's own link would have delayed the later datagram too.
+  return path.get_round_trip_time() + kMinLinkDelayGain < other.get_round_trip_time() &&
+         (other.queue_start_time == kNever ||
+          (path.acknowledged_time > other.queue_start_time && !path.is_congested()));
+}
+
+}  // namespace
+
+void CandidatePairTable::run_trials() {
+  const AccessPath& path = *selected_.path;
+  const bool is_impaired =
+      path.get_loss_fraction() >
+          (conditions_.is_degraded || path.is_remote ? kHighLossFraction : kImpairedLossFraction) ||
+      path.get_link_delay() > kMaxLinkDelay;
+  impairment_start_time_ = is_impaired ? std::min(impairment_start_time_, now_) : kNever;
+  needs_alternatives_ =
+      is_link_impaired() && (conditions_.is_degraded || path.get_loss_fraction() > kImpairedLossFraction);
+  needs_port_ = needs_alternatives_ && (conditions_.has_room_for_duplicates) && path.queue_delay < kMaxJitter / 2 &&
+                path.get_loss_fraction() > kHighLossFraction && !conditions_.is_carrier_congested &&
+                now_ >= find_or_add_carrier(path.carrier).validator.get_retry_time();
+  if (trial_ && trial_->pair == plan_.selected) trial_.reset();
+  if (now_ > fallback_end_time_ || fallback_pair_ == plan_.selected) fallback_pair_ = {};
+  if (const std::optional<Candidate> fallback = find_candidate(fallback_pair_);
+      fallback && (fallback->path->carrier.network_id != path.carrier.network_id ||
+                   (fallback->is_valid() && conditions_.has_room_for_duplicates))) {
+    plan_.duplicate = fallback_pair_;
+    plan_.second_egress = fallback_pair_.egress;
+  }
+  const bool is_optimal = get_cost(selected_) == std::pair(PathCost{}, size_t{0}) && !is_impaired &&
+                          !conditions_.is_route_narrow && !conditions_.is_degraded;
+  if (!trial_ && !is_optimal && path.has_link()) start_trial();
+  if (trial_) continue_trial();
+}
+
+bool CandidatePairTable::is_link_impaired() const {
+  return now_ - impairment_start_time_ >=
+         (conditions_.is_degraded || selected_.path->is_remote ? 0s : kObservationTime);
+}
+
+// A round trip is measured without load.
+bool CandidatePairTable::is_urgent(const Candidate& candidate) const {
+  const AccessPath& path = *candidate.path;
+  const AccessPath& current = *selected_.path;
+  if (current.cost.is_closing) return true;
+  if (!is_link_impaired()) return false;
+  if (is_prefix(path, current) && candidate.is_valid() && !conditions_.is_mesh_congested) return true;
+  return conditions_.is_interrupted && !conditions_.is_carrier_congested && !conditions_.expects_stalls &&
+         is_faster(path, current);
+}
+
+bool CandidatePairTable::is_path_in_use(PathId id) const {
+  return id == plan_.selected.path_id || id == plan_.original.path_id || id == replacement_.pair.path_id ||
+         id == fallback_pair_.path_id || (trial_ && id == trial_->pair.path_id);
+}
+
+std::optional<CandidatePairTable::Motive> CandidatePairTable::find_motive(const Candidate& candidate) {
+  const auto& [path, route] = candidate;
+  const AccessPath& current = *selected_.path;
+  if (path->cost.is_closing ||
+      (route->egress != plan_.selected.egress && route->egress != egresses_.front() && !is_likely_valid(candidate)) ||
+      (route != selected_.route && now_ < route->validator.get_retry_time()))
+    return std::nullopt;
+  if (current.cost.is_closing) return Motive::kCost;
+  if (path->is_overloaded || path->doubt_time != kNever) return std::nullopt;
+  // The callers of a local call change their relay together, so that the call crosses no trunk meanwhile.
+  const bool returns_with_peer = conditions_.is_local && current.relay == plan_.selected.egress;
+  if (returns_with_peer && path->relay != current.relay && route->egress != path->relay &&
+      egresses_.contains(path->relay))
+    return std::nullopt;
+  const bool is_carrier_due = now_ >= find_or_add_carrier(path->carrier).validator.get_retry_time();
+  if (is_link_impaired() &&
+      (is_carrier_due || is_urgent(candidate) || (is_prefix(*path, current) && !conditions_.is_mesh_congested)) &&
+      (may_avoid_limit(*path, current) || !conditions_.is_carrier_congested) && !current.is_overloaded &&
+      is_improvement(candidate, Motive::kLink))
+    return Motive::kLink;
+  if (conditions_.is_route_narrow && current.relay != plan_.selected.egress && route->egress == path->relay &&
+      has_room(*path, true))
+    return Motive::kRoute;
+  if (get_cost(candidate) >= get_cost(selected_) || !is_improvement(candidate, Motive::kCost)) return std::nullopt;
+  // A call that a near relay carries alone would cross the link to a remote region twice.
+  if (path->is_remote && !current.is_remote && current.relay == plan_.selected.egress &&
+      path->carrier == current.carrier)
+    return std::nullopt;
+  // Duplicates on an unmetered network cost nothing, so those trials have no backoff.
+  if (path->carrier != current.carrier && !is_carrier_due && path->cost.is_metered == current.cost.is_metered)
+    return std::nullopt;
+  const Instant stable_time = std::max({path->validator.get_state_time(), path->overload_time, selection_time_});
+  if (returns_with_peer && route->ingress != route->egress &&
+      (current.cost.is_unassigned || now_ - selection_time_ < kPairTimeouts.max_backoff / 2))
+    return std::nullopt;
+  const bool follows_peer = returns_with_peer && path->relay == egresses_.front();
+  if (path->relay != current.relay &&
+      ((now_ - stable_time < return_delay_ && !follows_peer) || (path->is_remote && conditions_.is_mesh_congested)))
+    return std::nullopt;
+  return Motive::kCost;
+}
+
+void CandidatePairTable::start_trial() {
+  std::vector<Candidate> candidates = list_candidates();
+  std::erase_if(candidates, [this](const Candidate& candidate) { return !find_motive(candidate); });
+  if (candidates.empty()) return;
+  const Candidate best = std::ranges::min(candidates, {}, [this](const Candidate& candidate) {
+    const Motive motive = *find_motive(candidate);
+    // An ingress whose route sheds makes no duplicates, and the peer's primary is ready to receive.
+    const bool needs_other_egress = motive == Motive::kRoute && candidate.route->egress != plan_.selected.egress;
+    return std::tuple(motive, needs_other_egress, !selected_.is_valid() && !is_likely_valid(candidate),
+                      get_cost(candidate));
+  });
+  trial_ = {best.get_pair(), *find_motive(best), now_};
+  if (best.path->carrier != selected_.path->carrier) find_or_add_carrier(best.path->carrier).trial_start_time = now_;
+}
+
+void CandidatePairTable::continue_trial() {
+  const std::optional<Candidate> candidate = find_candidate(trial_->pair);
+  if (!candidate) return trial_.reset();
+  const AccessPath& path = *candidate->path;
+  const AccessPath& current = *selected_.path;
+  const Motive motive = trial_->motive;
+  // The peer has changed its preference.
+  if (motive == Motive::kCost && get_cost(*candidate) >= get_cost(selected_)) return trial_.reset();
+  // Without receipts, a link that closes or is impaired is left on the evidence of the links alone.
+  const bool needs_receipt =
+      candidate->route != selected_.route &&
+      (selected_.is_valid() || replacement_.pair.path_id != 0 || (!current.cost.is_closing && motive != Motive::kLink));
+  const bool is_delivering = needs_receipt ? candidate->is_valid() : path.is_valid();
+  bool has_failed = !is_delivering && (trial_->duplicate_start_time != kNever ||
+                                       now_ - trial_->start_time > kLinkTimeouts.failure_timeout);
+  if (motive == Motive::kRoute && conditions_.is_route_narrow) plan_.duplicate = trial_->pair;
+  if (is_delivering) {
+    trial_->duplicate_start_time = std::min(trial_->duplicate_start_time, now_);
+    plan_.is_duplicate_exempt = may_avoid_limit(path, current) && motive == Motive::kLink;
+    plan_.second_egress = trial_->pair.egress;
+    if (conditions_.has_room_for_duplicates || path.carrier != current.carrier || motive == Motive::kLink)
+      plan_.duplicate = trial_->pair;
+    Duration duration = is_urgent(*candidate) ? 0s : kObservationTime;
+    if (path.carrier != current.carrier && path.carrier.network_id == current.carrier.network_id &&
+        motive == Motive::kCost)
+      duration += 2 * find_or_add_carrier(path.carrier).survival_time;
+    const bool is_complete = now_ - std::max(trial_->duplicate_start_time, path.validator.get_state_time()) >= duration;
+    const bool is_better = is_improvement(*candidate, motive);
+    has_failed = !is_better && (is_complete || motive != Motive::kRoute);
+    // Few samples show no loss.
+    has_failed |= is_complete && motive == Motive::kLink && !is_faster(path, current) && !is_urgent(*candidate) &&
+                  path.validator.get_estimate().sample_count < kMinLossSampleCount;
+    if (is_complete && !has_failed) {
+      const Candidate former = selected_;
+      if (motive != Motive::kCost) record_failure(former, *candidate);
+      select_candidate(*candidate);
+      // Only a trunk or a remote link may prove too narrow for the video.
+      const bool is_proven =
+          path.relay == candidate->route->egress && !path.is_remote && path.carrier == current.carrier;
+      if (motive == Motive::kCost && !current.cost.is_closing && !is_proven)
+        set_fallback(former, current.cost.is_metered ? kDeliveryDeadline : kFallbackTime);
+    }
+  }
+  if (!has_failed) return;
+  record_failure(*candidate, selected_);
+  // A second bad link on one carrier points to that carrier, so the next trial takes another.
+  if (motive == Motive::kLink) find_or_add_carrier(path.carrier).validator.record_failure(now_);
+  trial_.reset();
+}
+
+bool CandidatePairTable::is_improvement(const Candidate& candidate, Motive motive) const {
+  const AccessPath& path = *candidate.path;
+  const AccessPath& current = *selected_.path;
+  const Duration current_delay = selected_.route->validator.get_estimate().delay;
+  const Duration delay = candidate.is_valid() ? candidate.route->validator.get_estimate().delay : 0ms;
+  if (selected_.is_valid() && delay > std::max(kMaxSafeDelay, current_delay + kDelayTolerance)) return false;
+  switch (motive) {
+    case Motive::kLink:
+      if (is_prefix(path, current) && !conditions_.is_mesh_congested)
+        return path.get_link_delay() < current.get_link_delay();
+      return path.get_link_delay() + kMinLinkDelayGain < current.get_link_delay() &&
+             (is_faster(path, current) || 4 * path.get_loss_fraction() < current.get_loss_fraction());
+    case Motive::kRoute:
+      return has_room(path, conditions_.is_route_narrow) &&
+             (conditions_.is_route_narrow || delay + kDelayTolerance < current_delay);
+    case Motive::kCost:
+      return current.cost.is_closing ||
+             (path.get_loss_fraction() < current.get_loss_fraction() + kHighLossFraction &&
+              (!path.is_remote || path.queue_delay < current.queue_delay + kDelayTolerance) &&
+              path.get_round_trip_time() <= std::max(kMaxLinkDelay, current.get_round_trip_time() + kDelayTolerance));
+  }
+  return false;
+}
+
+void CandidatePairTable::record_failure(const Candidate& failed, const Candidate& other) {
+  if (failed.route != other.route) failed.route->validator.record_failure(now_);
+  if (failed.path->carrier == other.path->carrier) return;
+  CarrierRow& row = find_or_add_carrier(failed.path->carrier);
+  row.validator.record_failure(now_);
+  row.survival_time = now_ - row.trial_start_time < kMaxSurvivalTime ? now_ - row.trial_start_time : 0s;
+}
+
+}  // namespace wovenline

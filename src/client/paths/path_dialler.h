@@ -1,0 +1,83 @@
+// Decides which access paths a call needs, dials those that are missing, and removes the others.
+#pragma once
+
+#include <list>
+
+#include "client/paths/relay_connection.h"
+#include "common/token_bucket.h"
+
+namespace wovenline {
+
+// A path that has not answered for this long gets a rival: another handshake, TLS, or in a search another relay.
+inline constexpr Duration kDialTimeout = 300ms;
+
+using OwnedConnections = std::vector<std::unique_ptr<RelayConnection>>;
+
+struct DialDemand {
+  // Null before the first dial.
+  const RelayConnection* selected = nullptr;
+  // These relays of the peer are dialled too.
+  AttachmentList peer_relays;
+  // So is one relay in each known region.
+  bool is_searching = false;
+  // So are the other carriers, and another port, to the selected relay.
+  bool needs_alternatives = false;
+  bool needs_port = false;
+  // Relays that are likely to end an interruption have no backoff.
+  bool is_recovering = false;
+  // A silence of all relays is probably a stall of the radio, whose queue would hold every hello.
+  bool expects_stalls = false;
+  // As in CallConditions, for some seconds longer.
+  bool is_route_narrow = false;
+};
+
+class PathDialler {
+ public:
+  PathDialler(CallContext& context, RelayListener& listener, OwnedConnections& connections);
+
+  // Dials what demand lacks, and sets RelayConnection::needed_time of the paths that it needs.
+  void add_connections(const DialDemand& demand, std::list<LocalNetwork>& networks);
+  // Dials further paths to the relay of selected, and no other.
+  void redial_selected(const RelayConnection& selected, std::list<LocalNetwork>& networks);
+  const DialDemand& get_demand() const { return demand_; }
+  Instant get_update_time() const { return update_time_; }
+  // Whether connection has failed for good, which starts its relay's backoff.
+  bool check_failure(const RelayConnection& connection);
+  // The first contact, which is the assigned relay's, is never evicted.
+  void add_contacts(const std::vector<RelayContact>& contacts);
+
+ private:
+  struct RelayRow {
+    RelayContact contact;
+    // Only its backoff is used.
+    PathValidator validator;
+  };
+
+  RelayRow* find_relay(RelayId id);
+  bool is_selected_usable() const;
+  template <typename Predicate>
+  bool has_path(Predicate matches) const {
+    return std::ranges::any_of(connections_, [&](const auto& connection) { return matches(connection->get_path()); });
+  }
+  // Whether connection stands for its relay among the standbys.
+  bool covers_relay(const RelayConnection& connection) const;
+  void add_standbys(LocalNetwork& network);
+  // Keeps or dials paths to relay on network. Returns false if it has none afterwards.
+  bool require_relay(const RelayRow& relay, LocalNetwork& network);
+  bool allows_tls(const RelayRow& relay, const LocalNetwork& network) const;
+  void require_carrier(const RelayRow& relay, LocalNetwork& network, const SocketAddress& address, Transport transport);
+  void request_contacts();
+
+  CallContext& context_;
+  RelayListener& listener_;
+  OwnedConnections& connections_;
+  std::vector<RelayRow> relays_;
+  // As of the last add_connections.
+  DialDemand demand_;
+  Instant update_time_;
+  PathId last_path_id_ = 0;
+  TokenBucket dial_bucket_;
+  Instant list_request_time_ = kDistantPast;
+};
+
+}  // namespace wovenline

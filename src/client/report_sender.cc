@@ -1,0 +1,82 @@
+#include "client/report_sender.h"
+
+#include "client/reception_summary.h"
+#include "wire/peer_messages.h"
+
+namespace wovenline {
+namespace {
+
+// The reports of a shed call are most of what it costs its relays. The peer takes a longer interval for silence.
+constexpr Duration kShedReportInterval = 400ms;
+// While reports probe every path.
+constexpr Duration kProbingReportInterval = 100ms;
+// Relays police reports to 35 a second.
+constexpr Duration kMinReportInterval = 30ms;
+
+}  // namespace
+
+void ReportSender::request_key_frame(Layer layer) {
+  ++key_frame_counters_[to_index(layer)];
+  receiver_.get_monitor().get_decoder().record_key_frame_request(context_.now, layer);
+}
+
+void ReportSender::run_maintenance() {
+  const unsigned broken_layer_mask = receiver_.get_monitor().get_decoder().expire_gaps(context_.now);
+  for (const Layer layer : kAllLayers) {
+    if ((broken_layer_mask >> to_index(layer) & 1) != 0) request_key_frame(layer);
+  }
+  const uint8_t expiry_counter = get_downlink_service().video_expiry_counter;
+  if (std::exchange(video_expiry_counter_, expiry_counter) != expiry_counter) request_key_frame(Layer::kVideo0);
+  if (is_report_due() && sender_.can_send()) send_report(context_.now);
+}
+
+ServiceState ReportSender::get_downlink_service() const {
+  const RelayConnection* receiving = attachments_.get_receiving();
+  return receiving != nullptr ? receiving->get_state().service : ServiceState{};
+}
+
+PeerReport ReportSender::build_report() const {
+  PeerReport report = start_peer_report(context_, peer_, receiver_, status_);
+  report.call_shed = get_primary_service(attachments_).is_call_shed();
+  report.downlink_video_limit = get_downlink_service().downlink_video_limit;
+  report.downlink_audio_limit = get_downlink_service().downlink_audio_limit;
+  report.rates_kbit_s = media_.get_enabled_rates();
+  report.access_round_trip_time = sender_.get_downlink_cost();
+  report.sent_counts = sender_.get_sent_counts();
+  report.key_frame_source = sender_.get_key_frame_source();
+  report.declined_layer_mask = declined_layers_.to_ulong();
+  report.key_frame_counters = key_frame_counters_;
+  router_.fill_report(report);
+  return report;
+}
+
+bool ReportSender::is_report_due() const {
+  const Duration elapsed = context_.now - last_report_time_;
+  const bool has_muted = context_.now - media_.get_last_audio_time() >= kMuteTime &&
+                         last_report_time_ < media_.get_last_audio_time() + kMuteTime;
+  if (elapsed < kMinReportInterval) return false;
+  Duration interval = media_.is_audio_stopped() ? kShedReportInterval : kReportInterval;
+  if (router_.needs_fast_reports()) interval = kProbingReportInterval;
+  if (elapsed >= interval - kMaintenanceInterval) return true;
+  if (media_.is_audio_stopped() || get_primary_service(attachments_).relay_overloaded) {
+    return get_primary_service(attachments_).is_call_shed() != last_report_.call_shed ||
+           attachments_.list_relays() != last_report_.relays;
+  }
+  if (has_muted) return true;
+  const auto tie_urgent_fields = [](const PeerReport& report) {
+    return std::tie(report.relays, report.reception, report.peer_silent, report.call_shed, report.access_state,
+                    report.egresses, report.downlink_video_limit, report.downlink_audio_limit,
+                    report.key_frame_counters, report.declined_layer_mask);
+  };
+  return tie_urgent_fields(build_report()) != tie_urgent_fields(last_report_);
+}
+
+void ReportSender::send_report(Instant send_time, Duration close_age) {
+  last_report_ = build_report();
+  last_report_.close_age = close_age;
+  last_report_time_ = context_.now;
+  MessageBuffer buffer;
+  sender_.send_payload(send_time, Stream::kReport, encode_message(PeerMessage{last_report_}, buffer));
+}
+
+}  // namespace wovenline
