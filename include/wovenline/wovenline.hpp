@@ -8,6 +8,7 @@
 #include <optional>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -20,6 +21,17 @@ class CallError : public std::runtime_error {
 
   wovenline_result result;
 };
+
+// See wovenline_measure_regions. Throws CallError.
+inline std::vector<wovenline_region> measure_regions(const std::string& probe_list, const std::string& bind_ip = {}) {
+  size_t region_count = WOVENLINE_MAX_REGION_COUNT;
+  std::vector<wovenline_region> regions(region_count);
+  const wovenline_result result = wovenline_measure_regions(
+      probe_list.c_str(), bind_ip.empty() ? nullptr : bind_ip.c_str(), regions.data(), &region_count);
+  if (result < 0) throw CallError(result);
+  regions.resize(region_count);
+  return regions;
+}
 
 struct UtcReading {
   std::chrono::microseconds time_since_epoch{};
@@ -37,6 +49,12 @@ struct CallOptions {
   std::function<void(const wovenline_event&)> on_event;
   // Returns nullopt while the clock has no error bound.
   std::function<std::optional<UtcReading>()> read_utc;
+  std::function<void(std::string_view message)> on_message;
+  std::function<void(uint64_t message_id, wovenline_message_outcome outcome)> on_message_result;
+  std::function<void(wovenline_log_level level, std::string_view message)> on_log;
+  wovenline_log_level log_level = WOVENLINE_LOG_INFO;
+  // bind_ip is empty for a network without one.
+  std::function<void(int socket, std::string_view bind_ip)> configure_socket;
 };
 
 // Each method is the C function of the same name, and throws CallError where that returns an error.
@@ -69,6 +87,27 @@ class Call {
         return 1;
       };
     }
+    if (options_.on_message) {
+      c_options.on_message = [](void* user_data, const uint8_t* data, size_t size) noexcept {
+        static_cast<CallOptions*>(user_data)->on_message({reinterpret_cast<const char*>(data), size});
+      };
+    }
+    if (options_.on_message_result) {
+      c_options.on_message_result = [](void* user_data, uint64_t id, wovenline_message_outcome outcome) noexcept {
+        static_cast<CallOptions*>(user_data)->on_message_result(id, outcome);
+      };
+    }
+    c_options.log_level = options_.log_level;
+    if (options_.on_log) {
+      c_options.on_log = [](void* user_data, wovenline_log_level level, const char* message) noexcept {
+        static_cast<CallOptions*>(user_data)->on_log(level, message);
+      };
+    }
+    if (options_.configure_socket) {
+      c_options.configure_socket = [](void* user_data, int socket, const char* bind_ip) noexcept {
+        static_cast<CallOptions*>(user_data)->configure_socket(socket, bind_ip != nullptr ? bind_ip : "");
+      };
+    }
     check_result(wovenline_open_call(&c_options, &call_));
   }
   Call(const Call&) = delete;
@@ -91,10 +130,40 @@ class Call {
   bool send_frame(wovenline_layer layer, const std::vector<wovenline_buffer>& packets) {
     return check_result(wovenline_send_frame(call_, layer, packets.data(), packets.size()));
   }
+  bool send_key_frame(wovenline_layer layer, const std::vector<wovenline_buffer>& packets) {
+    return check_result(wovenline_send_key_frame(call_, layer, packets.data(), packets.size()));
+  }
+
+  void set_layer_subscribed(wovenline_layer layer, bool subscribed) {
+    check_result(wovenline_set_layer_subscribed(call_, layer, subscribed));
+  }
+  // Returns the message's ID, or nullopt for WOVENLINE_DROPPED.
+  std::optional<uint64_t> send_message(std::string_view message) {
+    uint64_t id = 0;
+    const auto* data = reinterpret_cast<const uint8_t*>(message.data());
+    return check_result(wovenline_send_message(call_, data, message.size(), &id)) ? std::optional(id) : std::nullopt;
+  }
 
   void request_key_frame(wovenline_layer layer) { check_result(wovenline_request_key_frame(call_, layer)); }
   void set_layer_paused(wovenline_layer layer, bool paused) {
     check_result(wovenline_set_layer_paused(call_, layer, paused));
+  }
+
+  // Returns the network's ID.
+  uint32_t add_network(const std::string& bind_ip, bool is_metered) {
+    uint32_t network_id = 0;
+    check_result(wovenline_add_network(call_, bind_ip.c_str(), is_metered, &network_id));
+    return network_id;
+  }
+  void set_network_metered(uint32_t network_id, bool is_metered) {
+    check_result(wovenline_set_network_metered(call_, network_id, is_metered));
+  }
+  void remove_network(uint32_t network_id) { check_result(wovenline_remove_network(call_, network_id)); }
+  wovenline_network_statistics get_network_statistics(uint32_t network_id) const {
+    wovenline_network_statistics statistics{};
+    statistics.struct_size = sizeof statistics;
+    check_result(wovenline_get_network_statistics(call_, network_id, &statistics));
+    return statistics;
   }
 
   wovenline_state get_state() const {

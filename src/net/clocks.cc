@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 
 namespace wovenline {
 namespace {
@@ -25,17 +24,6 @@ std::optional<Duration> get_error_bound(int clock_state, const timex& state, boo
 }
 
 bool detect_timesyncd() { return access("/run/systemd/timesync", F_OK) == 0; }
-
-Instant read_unslewed_clock() {
-  // A preemption between the two readings lowers their difference, so the largest one is the most accurate.
-  static std::atomic<Duration> max_suspended_time{Duration::min()};
-  const Instant boot_time = read_boot_clock();
-  const Duration suspended_time = boot_time - read_monotonic_clock();
-  Duration known_time = max_suspended_time.load(std::memory_order_relaxed);
-  while (known_time < suspended_time && !max_suspended_time.compare_exchange_weak(known_time, suspended_time)) {
-  }
-  return Instant{read_clock(CLOCK_MONOTONIC_RAW) + std::max(known_time, suspended_time)};
-}
 
 ClockReading read_clocks() {
   constexpr Duration kMaxReadingTime = 100us;

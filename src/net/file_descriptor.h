@@ -1,16 +1,15 @@
 #pragma once
 
-#include <unistd.h>
-
-#include <cerrno>
 #include <string>
 #include <string_view>
 #include <system_error>
 #include <utility>
 
+#include "net/platform/system_api.h"
+
 namespace wovenline {
 
-// Owns a file descriptor and closes it.
+// Owns a file descriptor and closes it. On Windows it must be a socket.
 class FileDescriptor {
  public:
   FileDescriptor() = default;
@@ -21,7 +20,7 @@ class FileDescriptor {
     return *this;
   }
   ~FileDescriptor() {
-    if (is_open()) close(fd_);
+    if (is_open()) close_descriptor(fd_);
   }
 
   int get() const { return fd_; }
@@ -36,8 +35,9 @@ class FileDescriptor {
 // Returns result, or throws std::system_error with errno and operation if it is negative.
 template <typename Result>
 Result check_system_call(Result result, std::string_view operation) {
-  if (const int error = errno; result < 0) {
-    throw std::system_error(error, std::generic_category(), std::string(operation));
+  if (result < 0) {
+    const std::error_code error = get_system_error();
+    throw std::system_error(error, std::string(operation));
   }
   return result;
 }

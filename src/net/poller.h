@@ -1,72 +1,10 @@
-// Waiting for file descriptors, with microsecond timeouts.
+// Poller and WakeTimer, in the platform's implementation.
 #pragma once
 
-#include <poll.h>
+#include "net/platform/system_api.h"
 
-#include <array>
-#include <cstdint>
-#include <span>
-
-#include "common/units.h"
-#include "net/file_descriptor.h"
-
-namespace wovenline {
-
-// Returns false if fd is still not readable after timeout. A negative timeout counts as 0.
-bool wait_until_readable(int fd, Duration timeout);
-// As above for any of entries, whose revents it sets. Unlike a Poller, it costs senders nothing between waits.
-bool wait_until_ready(std::span<pollfd> entries, Duration timeout);
-
-// A level-triggered epoll instance. Closing a file descriptor removes it.
-class Poller {
- public:
-  Poller();
-
-  // Watches fd for input and errors, and reports it as token.
-  void add_fd(int fd, uint64_t token);
-  // Also watches a registered fd for free send space, or stops doing so.
-  void set_write_interest(int fd, uint64_t token, bool enabled);
-  void remove_fd(int fd);
-
-  // Returns the tokens that are ready, valid until the next call. It is empty after timeout or a signal.
-  std::span<const uint64_t> wait_for_events(Duration timeout);
-  // Readable while any watched fd is ready.
-  int get_fd() const { return file_.get(); }
-
- private:
-  // More ready descriptors are reported by the next call, in round-robin order.
-  static constexpr size_t kMaxEventCount = 128;
-
-  FileDescriptor file_;
-  std::array<uint64_t, kMaxEventCount> ready_tokens_{};
-};
-
-// An eventfd with which any thread wakes a poller.
-class WakeEvent {
- public:
-  WakeEvent();
-
-  void set_event() const;
-  void clear_event() const;
-  // Readable from set_event until clear_event.
-  int get_fd() const { return file_.get(); }
-
- private:
-  FileDescriptor file_;
-};
-
-// A timerfd, with which any thread moves a poller's timeout without waking it.
-class WakeTimer {
- public:
-  WakeTimer();
-
-  // Replaces the earlier timeout, and clears its expiry.
-  void set_timeout(Duration timeout) const;
-  // Readable from the expiry until the next set_timeout.
-  int get_fd() const { return file_.get(); }
-
- private:
-  FileDescriptor file_;
-};
-
-}  // namespace wovenline
+#ifdef WOVENLINE_PORTABLE_IO
+#include "net/platform/portable_poller.h"
+#else
+#include "net/platform/epoll_poller.h"
+#endif

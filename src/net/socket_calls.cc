@@ -5,7 +5,8 @@ namespace wovenline {
 KernelAddress to_kernel_address(const SocketAddress& address, int family) {
   KernelAddress result;
   if (family == AF_INET) {
-    result.ipv4 = {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ip.to_ipv4())}};
+    result.ipv4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
+    result.ipv4.sin_addr.s_addr = htonl(address.ip.to_ipv4());
   } else {
     result.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
     std::memcpy(&result.ipv6.sin6_addr, address.ip.bytes.data(), address.ip.bytes.size());
@@ -20,10 +21,6 @@ SocketAddress from_kernel_address(const KernelAddress& address) {
   SocketAddress result{.port = ntohs(address.ipv6.sin6_port)};
   std::memcpy(result.ip.bytes.data(), &address.ipv6.sin6_addr, result.ip.bytes.size());
   return result;
-}
-
-FileDescriptor open_socket(int family, int type) {
-  return FileDescriptor(socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
 void bind_socket(int fd, const SocketAddress& address) {

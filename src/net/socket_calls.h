@@ -1,13 +1,10 @@
 // Conversions and small wrappers around the socket system calls.
 #pragma once
 
-#include <netinet/in.h>
-#include <sys/socket.h>
-
 #include <array>
 
 #include "common/address.h"
-#include "net/file_descriptor.h"
+#include "net/platform/socket.h"
 
 namespace wovenline {
 
@@ -19,6 +16,7 @@ union KernelAddress {
   socklen_t get_size() const { return generic.sa_family == AF_INET ? sizeof ipv4 : sizeof ipv6; }
 };
 
+#ifdef __linux__
 // What one msghdr points to.
 struct MessageStorage {
   iovec payload;
@@ -27,6 +25,7 @@ struct MessageStorage {
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int)) +
                                            CMSG_SPACE(sizeof(timeval))> control;
 };
+#endif
 
 inline int get_family(const IpAddress& ip) { return ip.is_ipv4() ? AF_INET : AF_INET6; }
 
@@ -34,19 +33,13 @@ inline int get_family(const IpAddress& ip) { return ip.is_ipv4() ? AF_INET : AF_
 KernelAddress to_kernel_address(const SocketAddress& address, int family);
 SocketAddress from_kernel_address(const KernelAddress& address);
 
-// Opens a non-blocking, close-on-exec socket. The result is not open if the kernel refuses.
-FileDescriptor open_socket(int family, int type);
 // False for AF_INET6 on a kernel that was built or booted without IPv6.
 inline bool has_kernel_support(int family) {
-  return open_socket(family, SOCK_DGRAM).is_open() || errno != EAFNOSUPPORT;
+  return open_socket(family, SOCK_DGRAM).is_open() || !has_socket_error(kErrorFamilyUnsupported);
 }
 // These two throw std::system_error, naming address.
 void bind_socket(int fd, const SocketAddress& address);
 FileDescriptor open_tcp_listener(const SocketAddress& address);
 SocketAddress get_bound_address(int fd);
-
-inline bool set_socket_option(int fd, int level, int name, int value) {
-  return setsockopt(fd, level, name, &value, sizeof value) == 0;
-}
 
 }  // namespace wovenline

@@ -1,6 +1,5 @@
 #include "net/tls_stream.h"
 
-#include <linux/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
@@ -20,36 +19,25 @@ constexpr int kMaxKernelBacklogSize = 16 << 10;
 constexpr size_t kReadSize = 16 << 10;
 constexpr size_t kLengthSize = sizeof(uint16_t);
 constexpr int kLengthBitCount = 14;
-// TCP_RTO_MIN_US, since Linux 6.15. The default of 200 ms leaves no time for a retransmission after a timeout. The
-// value exceeds the usual delay of an acknowledgement.
-constexpr int kMinTimeoutOption = 45;
-constexpr int kMinTimeoutUs = 50'000;
+// Linux's default of 200 ms leaves no time for a retransmission after a timeout. The value exceeds the usual delay of
+// an acknowledgement.
+constexpr Duration kMinRetransmissionTimeout = 50ms;
 // A stream fails when a byte stays unacknowledged for this long, for example because a NAT has dropped an idle one.
-constexpr int kMaxUnacknowledgedTimeMs = 3000;
+constexpr std::chrono::seconds kMaxUnacknowledgedTime = 3s;
 // Keeps the state of an idle stream in NATs and firewalls. The main stream is never idle.
-constexpr int kKeepaliveIntervalS = 2;
+constexpr std::chrono::seconds kKeepaliveInterval = 2s;
 // Fewer segments hardly delay audio, even on a thin link.
 constexpr uint32_t kMinAbortedSegmentCount = 3;
 // A sudden queue shows in the variation of the round trip, and a policer in a run of losses. Random loss causes
 // neither.
-constexpr uint32_t kMinAbortedVariationUs = 20'000;
+constexpr Duration kMinAbortedVariation = 20ms;
 constexpr uint32_t kMinAbortedLossCount = 5;
 // Two round trips and this margin allow for one retransmission.
 constexpr Duration kOutageMargin = 100ms;
 // Three round trips and this margin allow for several.
 constexpr Duration kStallMargin = 300ms;
-
-tcp_info read_tcp_info(int fd) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
-}
-
-// Without its source address, TCP cannot even send. A full window only shows that the peer's process has stalled.
-bool awaits_acknowledgement(const tcp_info& info) {
-  return info.tcpi_unacked > 0 || (info.tcpi_notsent_bytes > 0 && info.tcpi_snd_wnd >= info.tcpi_snd_mss);
-}
+// Some firewalls drop a ClientHello without server_name, and RFC 6066 forbids an IP address there. Relays ignore it.
+constexpr const char* kServerName = "relay.wovenline.internal";
 
 void install_self_signed_certificate(SSL_CTX* context) {
   constexpr long kValiditySeconds = 10L * 365 * 24 * 3600;
@@ -94,77 +82,75 @@ SSL_CTX* get_context(TlsEndpoint endpoint) {
 
 // OpenSSL works on memory BIOs here, because its socket BIO would raise SIGPIPE in the application.
 TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller)
-    : socket_(std::move(socket)), poller_(poller), session_(SSL_new(get_context(endpoint)), SSL_free) {
+    : socket_(std::move(socket)), session_(SSL_new(get_context(endpoint)), SSL_free) {
   if (!session_) throw std::bad_alloc();
   SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   endpoint == TlsEndpoint::kServer ? SSL_set_accept_state(session_.get()) : SSL_set_connect_state(session_.get());
-  set_socket_option(get_fd(), IPPROTO_TCP, TCP_NODELAY, 1);
-  set_socket_option(get_fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxKernelBacklogSize);
-  set_socket_option(get_fd(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
-  poller_.add_fd(get_fd(), get_fd());
+  if (endpoint == TlsEndpoint::kClient) SSL_set_tlsext_host_name(session_.get(), kServerName);
+  enable_low_latency(get_fd(), kMaxKernelBacklogSize);
+  set_poller(&poller);
 }
 
 // Closing alone would leave it registered if the application has forked.
-TlsStream::~TlsStream() { poller_.remove_fd(get_fd()); }
+TlsStream::~TlsStream() { set_poller(nullptr); }
+
+void TlsStream::set_poller(Poller* poller) {
+  if (poller_ != nullptr) poller_->remove_fd(get_fd());
+  poller_ = poller;
+  watches_output_ = false;
+  if (poller_ != nullptr) poller_->add_fd(get_fd(), get_fd());
+}
 
 void TlsStream::configure_socket(Transport transport) {
   is_video_stream_ = transport == Transport::kTlsVideo;
-  set_socket_option(get_fd(), IPPROTO_TCP, kMinTimeoutOption, kMinTimeoutUs);
-  if (transport != Transport::kTls) {
-    set_socket_option(get_fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxUnacknowledgedTimeMs);
-    set_socket_option(get_fd(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalS);
-    set_socket_option(get_fd(), IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalS);
-    set_socket_option(get_fd(), SOL_SOCKET, SO_KEEPALIVE, 1);
-  }
+  set_min_retransmission_timeout(get_fd(), kMinRetransmissionTimeout);
+  if (transport != Transport::kTls) enable_keepalive(get_fd(), kKeepaliveInterval, kMaxUnacknowledgedTime);
   // BBR, the default of some hosts, is better for audio only under heavy random loss: it overflows a short queue, and
-  // keeps too small a window for a long one. The default stays if the host does not allow CUBIC.
-  constexpr std::string_view kName = "cubic";
-  if (transport != Transport::kTlsVideo) setsockopt(get_fd(), IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+  // keeps too small a window for a long one.
+  if (transport != Transport::kTlsVideo) select_cubic(get_fd());
 }
 
 bool TlsStream::abort_if_backlogged() const {
-  const tcp_info info = read_tcp_info(get_fd());
-  const uint32_t unsent_count = (info.tcpi_notsent_bytes + kMaxDatagramSize / 2) / kMaxDatagramSize;
-  if (info.tcpi_unacked - info.tcpi_sacked + unsent_count < kMinAbortedSegmentCount) return false;
-  if (info.tcpi_rttvar < kMinAbortedVariationUs && info.tcpi_lost < kMinAbortedLossCount) return false;
+  const TcpState state = read_tcp_state(get_fd());
+  if (state.backlog_segment_count < kMinAbortedSegmentCount) return false;
+  if (state.round_trip_variation < kMinAbortedVariation && state.lost_segment_count < kMinAbortedLossCount)
+    return false;
   return enable_reset_on_close();
 }
 
-bool TlsStream::has_retransmission_timeout() const { return read_tcp_info(get_fd()).tcpi_retransmits > 0; }
+bool TlsStream::has_retransmission_timeout() const { return read_tcp_state(get_fd()).has_retransmission_timeout; }
 
 bool TlsStream::enable_reset_on_close() const {
   const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
-  return setsockopt(get_fd(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof reset_on_close) == 0;
+  return setsockopt(get_fd(), SOL_SOCKET, SO_LINGER, reinterpret_cast<const char*>(&reset_on_close),
+                    sizeof reset_on_close) == 0;
 }
 
 std::optional<Duration> TlsStream::detect_outage(Instant now) {
-  const tcp_info info = read_tcp_info(get_fd());
-  const Duration stall = send_progress_.measure_stall(now, info.tcpi_bytes_acked, awaits_acknowledgement(info));
-  const Duration round_trip_time = std::chrono::microseconds(info.tcpi_rtt);
-  const Duration silence = std::min<Duration>(stall, std::chrono::milliseconds(info.tcpi_last_ack_recv));
-  return silence > 2 * round_trip_time + kOutageMargin ? std::optional(round_trip_time) : std::nullopt;
+  const TcpState state = read_tcp_state(get_fd());
+  const Duration stall = send_progress_.measure_stall(now, state.acknowledged_size, state.awaits_acknowledgement);
+  const Duration silence = std::min(stall, state.time_since_acknowledgement);
+  return silence > 2 * state.round_trip_time + kOutageMargin ? std::optional(state.round_trip_time) : std::nullopt;
 }
 
 Duration TlsStream::ProgressTimer::measure_stall(Instant now, uint64_t new_size, bool is_waiting) {
-  if (std::exchange(size, new_size) != new_size) wait_start_time = kNever;
+  if (new_size > size) wait_start_time = kNever;
+  size = std::max(size, new_size);
   wait_start_time = is_waiting ? std::min(wait_start_time, now) : kNever;
   return now - std::min(wait_start_time, now);
 }
 
-Duration TlsStream::read_min_round_trip_time() const {
-  const uint32_t time_us = read_tcp_info(get_fd()).tcpi_min_rtt;
-  return std::chrono::microseconds(time_us == UINT32_MAX ? 0 : time_us);
-}
+Duration TlsStream::read_min_round_trip_time() const { return read_tcp_state(get_fd()).min_round_trip_time; }
 
 // A relay answers whatever it has received, except acknowledgements.
 bool TlsStream::is_stalled_with_segments_above(Instant now, uint32_t segment_size) {
-  const tcp_info info = read_tcp_info(get_fd());
-  if (info.tcpi_snd_mss <= segment_size || info.tcpi_bytes_acked == 0) return false;
-  const bool expects_input = !is_established() || std::chrono::milliseconds(info.tcpi_last_data_sent) < kOutageMargin;
+  const TcpState state = read_tcp_state(get_fd());
+  if (state.segment_size <= segment_size || state.acknowledged_size == 0) return false;
+  const bool expects_input = !is_established() || state.time_since_send < kOutageMargin;
   const Duration stall =
-      std::max(send_progress_.measure_stall(now, info.tcpi_bytes_acked, awaits_acknowledgement(info)),
-               receive_progress_.measure_stall(now, info.tcpi_bytes_received, expects_input));
-  return stall > 3 * std::chrono::microseconds(info.tcpi_rtt) + kStallMargin;
+      std::max(send_progress_.measure_stall(now, state.acknowledged_size, state.awaits_acknowledgement),
+               receive_progress_.measure_stall(now, state.received_size, expects_input));
+  return stall > 3 * state.round_trip_time + kStallMargin;
 }
 
 bool TlsStream::has_begun_handshake() const { return SSL_in_before(session_.get()) == 0; }
@@ -184,10 +170,10 @@ bool TlsStream::queue_datagram(Bytes datagram, Transport transport) {
 
 void TlsStream::flush_output() {
   // The poller then reports the stream, and receive_datagrams its end.
-  if (!write_output()) shutdown(get_fd(), SHUT_RDWR);
+  if (!write_output()) shutdown(get_fd(), kShutDownBothDirections);
   const bool has_output = !ciphertext_output_.empty();
   if (std::exchange(watches_output_, has_output) != has_output)
-    poller_.set_write_interest(get_fd(), get_fd(), has_output);
+    poller_->set_write_interest(get_fd(), get_fd(), has_output);
 }
 
 bool TlsStream::write_output() {
@@ -204,16 +190,19 @@ bool TlsStream::write_output() {
     BIO_read(output, &ciphertext_output_[ciphertext_output_.size() - size], size);
   }
   if (ciphertext_output_.empty()) return true;
-  const ssize_t sent_size = send(get_fd(), ciphertext_output_.data(), ciphertext_output_.size(), MSG_NOSIGNAL);
-  if (sent_size < 0) return errno == EAGAIN;
+  const ssize_t sent_size =
+      send(get_fd(), to_text(ciphertext_output_).data(), ciphertext_output_.size(), kSendWithoutSignal);
+  // While the socket connects, only Linux gives the first of these errors.
+  if (sent_size < 0) return has_socket_error(kErrorWouldBlock) || has_socket_error(kErrorNotConnected);
   ciphertext_output_.erase(ciphertext_output_.begin(), ciphertext_output_.begin() + sent_size);
   return true;
 }
 
 bool TlsStream::receive_datagrams(const DatagramHandler& handle_datagram) {
+  if (std::exchange(is_input_suspended_, false)) return split_datagrams(handle_datagram);
   std::array<uint8_t, kReadSize> buffer;
-  const ssize_t received_size = recv(get_fd(), buffer.data(), buffer.size(), 0);
-  if (received_size <= 0) return received_size < 0 && errno == EAGAIN;
+  const ssize_t received_size = recv(get_fd(), reinterpret_cast<char*>(buffer.data()), buffer.size(), 0);
+  if (received_size <= 0) return received_size < 0 && has_socket_error(kErrorWouldBlock);
   BIO_write(SSL_get_rbio(session_.get()), buffer.data(), received_size);
   for (;;) {
     ERR_clear_error();
@@ -226,14 +215,14 @@ bool TlsStream::receive_datagrams(const DatagramHandler& handle_datagram) {
 
 bool TlsStream::split_datagrams(const DatagramHandler& handle_datagram) {
   MutableBytes input = plaintext_input_;
-  while (input.size() >= kLengthSize) {
+  while (input.size() >= kLengthSize && !is_input_suspended_) {
     const auto prefix = ByteReader(input).read<uint16_t>();
     const size_t size = prefix % (1 << kLengthBitCount);
     const auto transport = static_cast<Transport>(prefix >> kLengthBitCount);
     if (size > kMaxDatagramSize || transport == Transport::kUdp) return false;
     if (input.size() < kLengthSize + size) break;
     handle_datagram(input.subspan(kLengthSize, size), transport);
-    input = input.subspan(kLengthSize + size);
+    if (!is_input_suspended_) input = input.subspan(kLengthSize + size);
   }
   plaintext_input_.erase(plaintext_input_.begin(), plaintext_input_.end() - input.size());
   return true;

@@ -50,9 +50,14 @@ class TlsStream {
   std::optional<Duration> detect_outage(Instant now);
   // Returns false if the datagram is dropped because the stream is backlogged.
   bool queue_datagram(Bytes datagram, Transport transport);
+  bool has_queued_datagrams() const { return !plaintext_output_.empty(); }
   void flush_output();
   // Reads the socket once. Returns false once the stream has failed or ended, in either direction.
   [[nodiscard]] bool receive_datagrams(const DatagramHandler& handle_datagram);
+  // For handle_datagram: leaves its datagram and all later ones for the next receive_datagrams.
+  void suspend_input() { is_input_suspended_ = true; }
+  // Null takes the stream out of its poller, so that it can move to another thread.
+  void set_poller(Poller* poller);
 
  private:
   struct ProgressTimer {
@@ -68,7 +73,8 @@ class TlsStream {
   bool is_waiting_for_input(int result) const;
 
   FileDescriptor socket_;
-  Poller& poller_;
+  Poller* poller_ = nullptr;
+  bool is_input_suspended_ = false;
   bool watches_output_ = false;
   bool is_video_stream_ = false;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;

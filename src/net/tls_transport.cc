@@ -1,12 +1,13 @@
 #include "net/tls_transport.h"
 
-#include <netinet/tcp.h>
 #include <openssl/rand.h>
+#include <unistd.h>
 
 #include <map>
 
+#include "common/limit_counter.h"
 #include "common/random.h"
-#include "net/clocks.h"
+#include "net/platform/clock.h"
 #include "net/socket_calls.h"
 
 namespace wovenline {
@@ -56,10 +57,41 @@ bool is_unanswered(const TlsStream& stream) {
 
 }  // namespace
 
+const LimitCounter kTlsStreamLimit("tls_streams", "further callers cannot attach over TLS");
+
 SocketAddress TlsTransport::listen_on(const SocketAddress& address) {
-  const int fd = listeners_.emplace_back(open_tcp_listener(address)).get();
+  add_listener(open_tcp_listener(address));
+  return get_bound_address(listeners_.back().get());
+}
+
+void TlsTransport::add_listener(FileDescriptor socket) {
+  const int fd = listeners_.emplace_back(std::move(socket)).get();
   poller_.add_fd(fd, fd);
-  return get_bound_address(fd);
+}
+
+void TlsTransport::adopt_stream(Instant now, MovedTlsStream moved, const DatagramHandler& handle_datagram) {
+  if (!make_room(moved.path.transport)) return;
+  Peer& peer = add_peer(now, moved.path.remote);
+  peer.unauthenticated_datagram_count = moved.unauthenticated_datagram_count;
+  peer.registration = std::move(moved.registration);
+  const int fd = moved.stream->get_fd();
+  moved.stream->set_poller(&poller_);
+  insert_stream({.remote = moved.path.remote, .transport = Transport::kTls}, std::move(moved.stream));
+  NetworkPath& path = paths_by_token_.at(fd);
+  if (!assign_stream(path, moved.peer_id, moved.path.transport)) return close_stream(peer);
+  receive_datagrams(now, path, handle_datagram);
+}
+
+void TlsTransport::release_stream(MovedTlsStream moved) {
+  Peer& peer = peers_.at(moved.path.remote);
+  moved.unauthenticated_datagram_count = peer.unauthenticated_datagram_count;
+  moved.registration = std::move(peer.registration);
+  for (const Transport transport : {Transport::kTlsCopies, Transport::kTlsVideo}) close_stream(peer, transport);
+  moved.stream = std::move(peer.get_stream().tls);
+  moved.stream->set_poller(nullptr);
+  paths_by_token_.erase(moved.stream->get_fd());
+  forget_main_stream(peer);
+  config_.move_stream(std::move(moved));
 }
 
 void TlsTransport::handle_event(Instant now, uint64_t token, const DatagramHandler& handle_datagram) {
@@ -73,24 +105,36 @@ void TlsTransport::handle_event(Instant now, uint64_t token, const DatagramHandl
   if (peer.replacement && std::cmp_equal(token, peer.replacement->get_fd())) return advance_replacement(now, path);
   const TlsStream& stream = *peer.get_stream(path.transport).tls;
   if (stream.is_established()) return receive_datagrams(now, path, handle_datagram);
+  if (config_.adopt_stun_socket && !stream.has_begun_handshake()) {
+    if (char first_byte = 0; recv(stream.get_fd(), &first_byte, 1, MSG_PEEK) == 1 && first_byte == 0) {
+      if (FileDescriptor socket(dup(stream.get_fd())); socket.is_open()) config_.adopt_stun_socket(std::move(socket));
+      return close_stream(peer);
+    }
+  }
   if (!stream.has_begun_handshake() && !handshake_budget_.has_budget(now, CpuWork::kHandshake)) {
     ++refused_handshake_count_;
     return close_stream(peer);
   }
-  const Duration start_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  const Duration start_cpu_time = read_thread_cpu_time();
   receive_datagrams(now, path, handle_datagram);
-  handshake_budget_.charge_time(read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time);
+  handshake_budget_.charge_time(read_thread_cpu_time() - start_cpu_time);
 }
 
 void TlsTransport::receive_datagrams(Instant now, NetworkPath& path, const DatagramHandler& handle_datagram) {
   TlsStream& stream = *peers_.at(path.remote).get_stream(path.transport).tls;
   bool is_valid = true;
+  std::optional<MovedTlsStream> moved;
   const bool is_open = stream.receive_datagrams([&](MutableBytes datagram, Transport transport) {
     if (!is_valid) return;
+    if (moved) return stream.suspend_input();
     Peer& peer = peers_.at(path.remote);
     if (!peer.id) {
       stream.configure_socket(transport);
-      is_valid = read_preface(path, datagram, transport);
+      is_valid = datagram.size() == sizeof(uint64_t);
+      const auto id = ByteReader(datagram).read<uint64_t>();
+      if (!is_valid || assign_stream(path, id, transport)) return;
+      is_valid = config_.move_stream && transport != Transport::kTls;
+      moved = {.path = {.remote = path.remote, .transport = transport}, .peer_id = id};
       return;
     }
     if (config_.endpoint == TlsEndpoint::kServer && !peer.is_authenticated &&
@@ -98,6 +142,11 @@ void TlsTransport::receive_datagrams(Instant now, NetworkPath& path, const Datag
       ++evicted_stream_count_;
       is_valid = false;
       return;
+    }
+    if (config_.keeps_stream && !peer.is_authenticated && path.transport == Transport::kTls && !datagram.empty() &&
+        !config_.keeps_stream(datagram)) {
+      moved = {.path = path, .peer_id = *peer.id, .next_datagram = {datagram.begin(), datagram.end()}};
+      return stream.suspend_input();
     }
     peer.last_receive_time = now;
     peer.dial_interval = {};
@@ -107,6 +156,7 @@ void TlsTransport::receive_datagrams(Instant now, NetworkPath& path, const Datag
     if (!datagram.empty()) handle_datagram({.remote = path.remote, .transport = Transport::kTls}, datagram);
   });
   if (is_open && is_valid) {
+    if (moved) return release_stream(std::move(*moved));
     if (Stream& entry = peers_.at(path.remote).get_stream(path.transport); stream.is_established()) {
       entry.wait_end_time = kNever;
       for (const ByteVector& datagram : std::exchange(entry.pending_datagrams, {}))
@@ -118,9 +168,7 @@ void TlsTransport::receive_datagrams(Instant now, NetworkPath& path, const Datag
   close_stream(peers_.at(path.remote), path.transport);
 }
 
-bool TlsTransport::read_preface(NetworkPath& path, Bytes preface, Transport transport) {
-  if (preface.size() != sizeof(uint64_t)) return false;
-  const auto id = ByteReader(preface).read<uint64_t>();
+bool TlsTransport::assign_stream(NetworkPath& path, uint64_t id, Transport transport) {
   Peer& accepted = peers_.at(path.remote);
   if (transport == Transport::kTls) {
     if (remotes_by_id_.emplace(id, path.remote).second) accepted.id = id;
@@ -176,39 +224,47 @@ Duration TlsTransport::read_min_round_trip_time(const SocketAddress& remote) con
   return entry->second.streams.front().tls->read_min_round_trip_time();
 }
 
-void TlsTransport::flush_streams(Instant now) {
+size_t TlsTransport::flush_streams(Instant now) {
+  size_t write_count = 0;
   for (Peer* peer : peers_to_flush_) {
     peer->needs_flush = false;
     for (const Stream& stream : peer->streams) {
-      if (stream.tls) stream.tls->flush_output();
+      if (!stream.tls) continue;
+      write_count += stream.tls->has_queued_datagrams() ? 1 : 0;
+      stream.tls->flush_output();
     }
   }
   peers_to_flush_.clear();
   if (config_.endpoint == TlsEndpoint::kClient && now >= next_outage_check_time_) check_main_streams(now);
-  if (now < next_sweep_time_) return;
+  if (now < next_sweep_time_) return write_count;
   next_sweep_time_ = now + kSweepInterval;
   remove_idle_peers(now);
   for (const int fd : std::exchange(paused_listener_fds_, {})) poller_.add_fd(fd, fd);
+  return write_count;
 }
 
 void TlsTransport::accept_stream(Instant now, int listener_fd) {
   KernelAddress address{};
-  socklen_t address_size = sizeof address;
-  FileDescriptor socket(accept4(listener_fd, &address.generic, &address_size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  FileDescriptor socket = accept_socket(listener_fd, &address.generic, sizeof address);
   if (socket.is_open()) {
-    const bool has_room =
-        paths_by_token_.size() < config_.max_stream_count && main_stream_count_ < config_.max_main_stream_count;
-    if (has_room || evict_stream()) {
-      const SocketAddress remote = from_kernel_address(address);
-      add_peer(now, remote);
-      open_stream({.remote = remote, .transport = Transport::kTls}, std::move(socket));
-    }
+    if (!make_room(Transport::kTls)) return;
+    const SocketAddress remote = from_kernel_address(address);
+    add_peer(now, remote);
+    open_stream({.remote = remote, .transport = Transport::kTls}, std::move(socket));
   } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
     if (evict_stream()) return;
     // The connection stays in the backlog, so a level-triggered poller would report it again at once.
     poller_.remove_fd(listener_fd);
     paused_listener_fds_.push_back(listener_fd);
   }
+}
+
+bool TlsTransport::make_room(Transport transport) {
+  const bool has_room = paths_by_token_.size() < config_.max_stream_count &&
+                        (transport != Transport::kTls || main_stream_count_ < config_.max_main_stream_count);
+  if (has_room || evict_stream()) return true;
+  kTlsStreamLimit.record_overflow();
+  return false;
 }
 
 // The source with the most unauthenticated streams loses its oldest. A caller authenticates within a few round trips,
@@ -343,13 +399,16 @@ int TlsTransport::choose_segment_size(const NetworkPath& path) {
 FileDescriptor TlsTransport::connect_socket(const NetworkPath& path) {
   const int family = get_family(path.remote.ip);
   FileDescriptor socket = open_socket(family, SOCK_STREAM);
+  if (!socket.is_open()) return {};
+  if (config_.configure_socket) config_.configure_socket(socket.get());
   if (config_.bind_ip) {
     const KernelAddress local_address = to_kernel_address({*config_.bind_ip}, family);
     if (bind(socket.get(), &local_address.generic, local_address.get_size()) != 0) return {};
   }
   const KernelAddress address = to_kernel_address(path.remote, family);
-  set_socket_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, choose_segment_size(path));
-  if (connect(socket.get(), &address.generic, address.get_size()) != 0 && errno != EINPROGRESS) return {};
+  set_max_segment_size(socket.get(), choose_segment_size(path));
+  if (connect(socket.get(), &address.generic, address.get_size()) != 0 && !has_socket_error(kErrorConnectPending))
+    return {};
   return socket;
 }
 
@@ -373,12 +432,14 @@ TlsTransport::Peer& TlsTransport::add_peer(Instant now, const SocketAddress& rem
   return peer;
 }
 
-TlsStream& TlsTransport::open_stream(const NetworkPath& path, FileDescriptor socket) {
-  std::unique_ptr<TlsStream>& stream = peers_.at(path.remote).get_stream(path.transport).tls;
-  stream = std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_);
+void TlsTransport::open_stream(const NetworkPath& path, FileDescriptor socket) {
+  insert_stream(path, std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_));
+}
+
+void TlsTransport::insert_stream(const NetworkPath& path, std::unique_ptr<TlsStream> stream) {
   paths_by_token_[stream->get_fd()] = path;
+  peers_.at(path.remote).get_stream(path.transport).tls = std::move(stream);
   if (path.transport == Transport::kTls) ++main_stream_count_;
-  return *stream;
 }
 
 void TlsTransport::close_stream(Peer& peer, Transport transport) {
@@ -389,8 +450,12 @@ void TlsTransport::close_stream(Peer& peer, Transport transport) {
     if (stream.tls->is_established()) stream.reset_time = peer.last_send_time;
     stream.tls.reset();
   }
-  if (transport != Transport::kTls) return;
+  if (transport == Transport::kTls) forget_main_stream(peer);
+}
+
+void TlsTransport::forget_main_stream(Peer& peer) {
   close_replacement(peer);
+  peer.registration.reset();
   --main_stream_count_;
   if (peer.id) remotes_by_id_.erase(*std::exchange(peer.id, std::nullopt));
 }

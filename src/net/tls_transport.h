@@ -10,17 +10,34 @@
 #include <unordered_map>
 
 #include "common/datagram.h"
+#include "common/limit_counter.h"
 #include "common/recovery_budget.h"
 #include "net/poller.h"
 #include "net/tls_stream.h"
 
 namespace wovenline {
 
+extern const LimitCounter kTlsStreamLimit;
+
+// A server's stream after its preface, on its way to the transport of another thread.
+struct MovedTlsStream {
+  std::unique_ptr<TlsStream> stream;
+  NetworkPath path;
+  uint64_t peer_id = 0;
+  // The remaining fields are set for a main stream only. This is a copy of the datagram that it delivers next.
+  ByteVector next_datagram;
+  size_t unauthenticated_datagram_count = 0;
+  // Released when the stream closes.
+  std::shared_ptr<void> registration;
+};
+
 struct TlsTransportConfig {
   // A client dials an address when it has a datagram for it. A server uses the streams that it has accepted.
   TlsEndpoint endpoint = TlsEndpoint::kClient;
   // A client's source address.
   std::optional<IpAddress> bind_ip;
+  // Sees each socket of a client before it connects.
+  std::function<void(int fd)> configure_socket;
   // The rate of a client's audio, by which it sizes its segments.
   uint32_t audio_kbit_s = 0;
   // A stream is closed when either direction has carried no datagram for this long.
@@ -28,6 +45,12 @@ struct TlsTransportConfig {
   // At either count, a server evicts an unauthenticated stream for each new one.
   size_t max_stream_count = 16;
   size_t max_main_stream_count = SIZE_MAX;
+  // For a server on several threads. keeps_stream sees each datagram of an unauthenticated main stream first. If it
+  // returns false, move_stream gets the stream. So it does a further stream that has no main stream here.
+  std::function<bool(Bytes datagram)> keeps_stream;
+  std::function<void(MovedTlsStream stream)> move_stream;
+  // If set, a server passes it each connection that starts like a STUN message, and so not like TLS.
+  std::function<void(FileDescriptor socket)> adopt_stun_socket;
 };
 
 class TlsTransport {
@@ -39,6 +62,10 @@ class TlsTransport {
 
   // Throws std::system_error if it cannot bind.
   SocketAddress listen_on(const SocketAddress& address);
+  void add_listener(FileDescriptor socket);
+  // Takes over a stream from another transport's move_stream, and passes the datagrams that it holds to
+  // handle_datagram.
+  void adopt_stream(Instant now, MovedTlsStream moved, const DatagramHandler& handle_datagram);
   // Ignores a token that is not this transport's. handle_datagram must not change this transport. On a client it gets
   // an empty datagram when a main stream fails or ends.
   void handle_event(Instant now, uint64_t token, const DatagramHandler& handle_datagram);
@@ -46,14 +73,13 @@ class TlsTransport {
   bool queue_datagram(Instant now, const NetworkPath& path, Bytes datagram);
   // Exempts the stream from eviction.
   void mark_authenticated(const SocketAddress& remote);
-  // remote has a stream.
-  bool is_authenticated(const SocketAddress& remote) const { return peers_.at(remote).is_authenticated; }
-  // Adds the open streams to the poller, after that has been replaced by an empty one.
+  // Adds the open streams to the poller, after its replace_instance.
   void register_streams() {
     for (const auto& [token, path] : paths_by_token_) poller_.add_fd(static_cast<int>(token), token);
   }
-  // Sends what is queued and closes idle streams. Unless is_idle, call it at least once a second.
-  void flush_streams(Instant now);
+  // Sends what is queued and closes idle streams. Unless is_idle, call it at least once a second. Returns the number of
+  // streams that had output.
+  size_t flush_streams(Instant now);
   // Closes the streams that have a retransmission timeout, and discards what the kernel holds for them.
   void abort_stalled_streams();
   // Bounds the CPU time of handshakes to what load, from 0 to 1, leaves. Streams beyond that are closed at once.
@@ -64,6 +90,7 @@ class TlsTransport {
   size_t get_stream_count() const { return paths_by_token_.size(); }
   uint64_t get_refused_handshake_count() const { return refused_handshake_count_; }
   uint64_t get_evicted_stream_count() const { return evicted_stream_count_; }
+  bool is_listening() const { return !listeners_.empty(); }
   bool is_idle() const { return peers_.empty() && paused_listener_fds_.empty(); }
 
  private:
@@ -93,6 +120,7 @@ class TlsTransport {
     // Replaces next_dial_time while the SYN of the last dial is unanswered.
     Instant redial_time = kDistantPast;
     size_t unauthenticated_datagram_count = 0;
+    std::shared_ptr<void> registration;
     bool is_authenticated = false;
     bool needs_flush = false;
 
@@ -101,7 +129,9 @@ class TlsTransport {
 
   void receive_datagrams(Instant now, NetworkPath& path, const DatagramHandler& handle_datagram);
   void accept_stream(Instant now, int listener_fd);
-  // Returns false if all streams are authenticated.
+  void release_stream(MovedTlsStream moved);
+  // Both return false if all streams are authenticated.
+  bool make_room(Transport transport);
   bool evict_stream();
   void request_main_stream(Instant now, const SocketAddress& remote);
   // Returns false if there is no entropy.
@@ -117,12 +147,14 @@ class TlsTransport {
   void close_replacement(Peer& peer);
   void dial_stream(Instant now, const NetworkPath& path);
   void request_stream(Instant now, const NetworkPath& path);
-  TlsStream& open_stream(const NetworkPath& path, FileDescriptor socket);
+  void open_stream(const NetworkPath& path, FileDescriptor socket);
+  void insert_stream(const NetworkPath& path, std::unique_ptr<TlsStream> stream);
   Peer& add_peer(Instant now, const SocketAddress& remote);
-  // Moves the stream of path to the peer and Transport that preface names. Returns false if there is no such peer.
-  bool read_preface(NetworkPath& path, Bytes preface, Transport transport);
+  // Moves the stream of path to the peer and Transport of its preface. Returns false if there is no such peer.
+  bool assign_stream(NetworkPath& path, uint64_t id, Transport transport);
   // Closing the main stream closes all.
   void close_stream(Peer& peer, Transport transport = Transport::kTls);
+  void forget_main_stream(Peer& peer);
   void remove_idle_peers(Instant now);
 
   TlsTransportConfig config_;

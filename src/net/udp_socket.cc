@@ -30,13 +30,7 @@ UdpSocket::UdpSocket(const UdpSocketOptions& options)
   if (options.address.ip.is_unspecified()) {
     set_socket_option(fd, is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6, is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
   }
-  if (options.dont_fragment) {
-    set_socket_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
-    if (!is_ipv4) {
-      set_socket_option(fd, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
-      set_socket_option(fd, IPPROTO_IPV6, IPV6_DONTFRAG, 1);
-    }
-  }
+  if (options.dont_fragment) forbid_fragmentation(fd, get_family(options.address.ip));
   // A kernel without GSO would ignore the control message and send one large datagram, so test for the option.
   has_gso_ = options.use_gso && set_socket_option(fd, IPPROTO_UDP, UDP_SEGMENT, 0);
   if (options.use_gro) set_socket_option(fd, IPPROTO_UDP, UDP_GRO, 1);
@@ -71,9 +65,13 @@ void UdpSocket::detect_backlog(size_t freed_size, bool may_have_more) const {
   if (freed_size + remaining_size >= min_backlog_size_) had_backlog_ = true;
 }
 
-bool UdpSocket::attach_steering_program(size_t byte_offset, size_t socket_count) const {
+bool UdpSocket::attach_steering_program(size_t byte_offset, size_t socket_count, uint8_t version) const {
   // The program sees the UDP payload at offset 0. A load past its end returns 0, which selects the first socket.
-  std::array<sock_filter, 3> instructions{{{BPF_LD | BPF_B | BPF_ABS, 0, 0, static_cast<uint32_t>(byte_offset)},
+  std::array<sock_filter, 7> instructions{{{BPF_LD | BPF_B | BPF_ABS, 0, 0, 0},
+                                           {BPF_ALU | BPF_RSH | BPF_K, 0, 0, 4},
+                                           {BPF_JMP | BPF_JEQ | BPF_K, 1, 0, version},
+                                           {BPF_RET | BPF_K, 0, 0, UINT32_MAX},
+                                           {BPF_LD | BPF_B | BPF_ABS, 0, 0, static_cast<uint32_t>(byte_offset)},
                                            {BPF_ALU | BPF_MOD | BPF_K, 0, 0, static_cast<uint32_t>(socket_count)},
                                            {BPF_RET | BPF_A, 0, 0, 0}}};
   const sock_fprog program{instructions.size(), instructions.data()};

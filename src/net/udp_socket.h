@@ -44,7 +44,8 @@ class UdpSocket {
 
   // Gives each datagram to socket number datagram[byte_offset] % socket_count of this SO_REUSEPORT group, counted in
   // the order of binding. Returns false if the kernel refuses; it then spreads datagrams by their source.
-  bool attach_steering_program(size_t byte_offset, size_t socket_count) const;
+  // It also does that for a datagram whose first four bits differ from version.
+  bool attach_steering_program(size_t byte_offset, size_t socket_count, uint8_t version = 0) const;
 
   bool has_gso() const { return has_gso_.load(std::memory_order_relaxed); }
   void disable_gso() { has_gso_ = false; }

@@ -1,3 +1,3 @@
 wovenline_add_library(sdk wovenline_client wovenline_net)
-target_compile_definitions(wovenline_sdk PRIVATE WOVENLINE_VERSION_TEXT="${PROJECT_VERSION}")
+target_compile_definitions(wovenline_sdk PRIVATE WOVENLINE_BUILDING_LIBRARY WOVENLINE_VERSION_TEXT="${PROJECT_VERSION}")
 add_subdirectory(package)

@@ -7,6 +7,8 @@
 #include "common/input_error.h"
 #include "sdk/call_driver.h"
 #include "sdk/delayed_frame.h"
+#include "sdk/region_driver.h"
+#include "wire/data_packet.h"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the name is part of the C API.
 struct wovenline_call {
@@ -31,6 +33,7 @@ wovenline_result catch_errors(Operation operation) {
     return operation();
   } catch (const std::exception& error) {
     std::snprintf(last_error.data(), last_error.size(), "%s", error.what());
+    if (dynamic_cast<const std::invalid_argument*>(&error) != nullptr) return WOVENLINE_ERROR_INVALID_ARGUMENT;
     const auto* api_error = dynamic_cast<const ApiError*>(&error);
     return api_error != nullptr ? api_error->result : WOVENLINE_ERROR_SYSTEM;
   }
@@ -70,25 +73,41 @@ Ticket parse_ticket(const char* text) {
   }
 }
 
-std::optional<IpAddress> parse_bind_ip(const char* text, const Ticket& ticket) {
-  if (text == nullptr) return std::nullopt;
+ProbeList parse_probe_list(const char* text) {
+  require_argument(text != nullptr, "probe_list is NULL");
+  try {
+    return decode_probe_list(text);
+  } catch (const InputError& error) {
+    throw ApiError(WOVENLINE_ERROR_INVALID_ARGUMENT, error.what());
+  }
+}
+
+IpAddress parse_ip(const char* text) {
   const std::optional<IpAddress> ip = IpAddress::parse_text(text);
   require_argument(ip.has_value(), "bind_ip is not an IPv4 or IPv6 address");
+  return *ip;
+}
+
+std::optional<IpAddress> parse_bind_ip(const char* text, const Ticket& ticket) {
+  if (text == nullptr) return std::nullopt;
+  const IpAddress ip = parse_ip(text);
   // An IPv6 address may reach IPv4 relays through NAT64.
-  if (!ip->is_ipv4() && !ip->is_loopback()) return ip;
+  if (!ip.is_ipv4() && !ip.is_loopback()) return ip;
   for (const RelayContact& relay : ticket.relays) {
     for (const SocketAddress& address : relay.addresses) {
-      if (address.ip.is_ipv4() == ip->is_ipv4()) return ip;
+      if (address.ip.is_ipv4() == ip.is_ipv4()) return ip;
     }
   }
   throw ApiError(WOVENLINE_ERROR_INVALID_ARGUMENT,
-                 "no relay in the ticket has an address in the IP family of " + ip->to_string());
+                 "no relay in the ticket has an address in the IP family of " + ip.to_string());
 }
 
 wovenline_result send_frame(wovenline_call* call, const wovenline_layer& layer, const wovenline_buffer* packets,
-                            size_t packet_count, Duration age = {}) {
+                            size_t packet_count, Duration age = {}, bool is_key_frame = false) {
   return use_call(call, [&](CallDriver& driver) {
     require_argument(packets != nullptr || packet_count == 0, "packets is NULL");
+    require_argument(!is_key_frame || check_layer(layer) != Layer::kAudio,
+                     "layer of a key frame must be a video layer");
     for (const wovenline_buffer& packet : std::span(packets, packet_count)) {
       if (packet.size == 0 || packet.size > kMaxPayloadSize) {
         throw ApiError(WOVENLINE_ERROR_INVALID_SIZE, "a payload must have 1 to " + std::to_string(kMaxPayloadSize) +
@@ -96,12 +115,14 @@ wovenline_result send_frame(wovenline_call* call, const wovenline_layer& layer, 
       }
       require_argument(packet.data != nullptr, "a payload's data is NULL");
     }
-    return driver.send_frame(check_layer(layer), {packets, packet_count}, age) ? WOVENLINE_OK : WOVENLINE_DROPPED;
+    return driver.send_frame(check_layer(layer), {packets, packet_count}, age, is_key_frame) ? WOVENLINE_OK
+                                                                                             : WOVENLINE_DROPPED;
   });
 }
 
 // Fills the part of the structure that both the application's header and this library know.
-void copy_statistics(wovenline_statistics source, wovenline_statistics* target) {
+template <typename Statistics>
+void copy_statistics(Statistics source, Statistics* target) {
   source.struct_size = target->struct_size;
   std::memcpy(target, &source, std::min(source.struct_size, sizeof source));
 }
@@ -117,6 +138,24 @@ wovenline_result send_delayed_frame(wovenline_call* call, wovenline_layer layer,
 
 using namespace wovenline;
 
+wovenline_result wovenline_measure_regions(const char* probe_list, const char* bind_ip, wovenline_region* regions,
+                                           size_t* region_count) {
+  static_assert(WOVENLINE_MAX_REGION_COUNT == kMaxProbedRegionCount && WOVENLINE_MAX_REGION_NAME_SIZE == kMaxNameSize);
+  return catch_errors([&] {
+    require_argument(regions != nullptr && region_count != nullptr && *region_count > 0,
+                     "regions or region_count is NULL, or *region_count is 0");
+    const size_t capacity = std::exchange(*region_count, 0);
+    const std::optional<IpAddress> ip = bind_ip != nullptr ? std::optional(parse_ip(bind_ip)) : std::nullopt;
+    const std::vector<RegionRoundTrip> results = run_region_meter(parse_probe_list(probe_list), ip);
+    *region_count = std::min(capacity, results.size());
+    for (size_t index = 0; index < *region_count; ++index) {
+      regions[index] = {.round_trip_us = results[index].round_trip_time.count()};
+      results[index].name.copy(regions[index].name, kMaxNameSize);
+    }
+    return WOVENLINE_OK;
+  });
+}
+
 wovenline_result wovenline_open_call(const wovenline_options* options, wovenline_call** call) {
   return catch_errors([&] {
     require_argument(options != nullptr && call != nullptr, "options or call is NULL");
@@ -124,6 +163,11 @@ wovenline_result wovenline_open_call(const wovenline_options* options, wovenline
     require_argument(options->struct_size >= offsetof(wovenline_options, bind_ip), "options->struct_size is not set");
     wovenline_options known_options{};
     std::memcpy(&known_options, options, std::min(options->struct_size, sizeof known_options));
+    require_argument(read_enum(known_options.log_level) <= WOVENLINE_LOG_DEBUG,
+                     "options->log_level must be from 0 to 4");
+#ifdef WOVENLINE_PORTABLE_IO
+    require_argument(known_options.use_application_loop == 0, "options->use_application_loop needs Linux or Android");
+#endif
     if (!OpenSslUser::is_available()) throw std::runtime_error("no call can be opened after OPENSSL_cleanup");
     const Ticket ticket = parse_ticket(known_options.ticket);
     auto* opened = new wovenline_call{
@@ -160,6 +204,23 @@ wovenline_result wovenline_send_frame(wovenline_call* call, wovenline_layer laye
   return send_frame(call, layer, packets, packet_count);
 }
 
+wovenline_result wovenline_send_key_frame(wovenline_call* call, wovenline_layer layer, const wovenline_buffer* packets,
+                                          size_t packet_count) {
+  return send_frame(call, layer, packets, packet_count, {}, true);
+}
+
+wovenline_result wovenline_send_message(wovenline_call* call, const uint8_t* data, size_t size, uint64_t* message_id) {
+  static_assert(WOVENLINE_MAX_MESSAGE_SIZE == kMaxDataMessageSize);
+  return use_call(call, [&](CallDriver& driver) {
+    if (size == 0 || size > kMaxDataMessageSize) {
+      throw ApiError(WOVENLINE_ERROR_INVALID_SIZE, "a message must have 1 to " + std::to_string(kMaxDataMessageSize) +
+                                                       " bytes, but has " + std::to_string(size));
+    }
+    require_argument(data != nullptr, "a message's data is NULL");
+    return driver.send_message({data, size}, message_id) ? WOVENLINE_OK : WOVENLINE_DROPPED;
+  });
+}
+
 wovenline_result wovenline_request_key_frame(wovenline_call* call, wovenline_layer layer) {
   return use_call(call, [&](CallDriver& driver) {
     driver.request_key_frame(check_layer(layer));
@@ -170,6 +231,47 @@ wovenline_result wovenline_request_key_frame(wovenline_call* call, wovenline_lay
 wovenline_result wovenline_set_layer_paused(wovenline_call* call, wovenline_layer layer, int32_t paused) {
   return use_call(call, [&](CallDriver& driver) {
     driver.set_layer_paused(check_layer(layer), paused != 0);
+    return WOVENLINE_OK;
+  });
+}
+
+wovenline_result wovenline_set_layer_subscribed(wovenline_call* call, wovenline_layer layer, int32_t subscribed) {
+  return use_call(call, [&](CallDriver& driver) {
+    require_argument(check_layer(layer) != Layer::kAudio, "layer of a subscription must be a video layer");
+    driver.set_layer_subscribed(check_layer(layer), subscribed != 0);
+    return WOVENLINE_OK;
+  });
+}
+
+wovenline_result wovenline_add_network(wovenline_call* call, const char* bind_ip, int32_t is_metered,
+                                       uint32_t* network_id) {
+  return use_call(call, [&](CallDriver& driver) {
+    require_argument(bind_ip != nullptr && network_id != nullptr, "bind_ip or network_id is NULL");
+    *network_id = driver.add_network(parse_ip(bind_ip), is_metered != 0);
+    return WOVENLINE_OK;
+  });
+}
+
+wovenline_result wovenline_set_network_metered(wovenline_call* call, uint32_t network_id, int32_t is_metered) {
+  return use_call(call, [&](CallDriver& driver) {
+    driver.set_network_metered(network_id, is_metered != 0);
+    return WOVENLINE_OK;
+  });
+}
+
+wovenline_result wovenline_remove_network(wovenline_call* call, uint32_t network_id) {
+  return use_call(call, [&](CallDriver& driver) {
+    driver.remove_network(network_id);
+    return WOVENLINE_OK;
+  });
+}
+
+wovenline_result wovenline_get_network_statistics(wovenline_call* call, uint32_t network_id,
+                                                  wovenline_network_statistics* statistics) {
+  return use_call(call, [&](CallDriver& driver) {
+    require_argument(statistics != nullptr && statistics->struct_size > 0,
+                     "statistics is NULL or its struct_size is 0");
+    copy_statistics(driver.get_network_statistics(network_id), statistics);
     return WOVENLINE_OK;
   });
 }

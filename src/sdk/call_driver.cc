@@ -1,7 +1,8 @@
 #include "sdk/call_driver.h"
 
-#include "net/clocks.h"
-#include "sdk/background_thread.h"
+#include "common/scope_exit.h"
+#include "net/platform/clock.h"
+#include "net/platform/thread.h"
 #include "sdk/close_threads.h"
 
 namespace wovenline {
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kMaxTimeout = 1s;
 // Bounds one process_io, so that a flood cannot starve the application's loop or the timers.
 constexpr int kMaxBatchesPerPass = 16;
+// Longer than any timeout of a call that is not idle.
+constexpr Duration kMinLongSleepTime = 50ms;
 // Half an audio packet interval.
 constexpr Duration kFailureRetryInterval = 10ms;
 // An application that sends but never processes I/O loses the oldest events; each event carries the whole state.
@@ -24,18 +27,12 @@ static_assert(WOVENLINE_STATUS_UNREACHABLE == static_cast<int>(CallStatus::kUnre
 
 // The call that owns the current thread.
 thread_local CallDriver* thread_driver = nullptr;
-constinit std::mutex join_mutex;
 
-template <typename Action>
-class ScopeExit {
- public:
-  explicit ScopeExit(Action action) : action_(action) {}
-  ScopeExit(const ScopeExit&) = delete;
-  ~ScopeExit() { action_(); }
-
- private:
-  Action action_;
-};
+// Never freed, because static objects may close calls.
+std::mutex& get_join_mutex() {
+  static auto* const mutex = new std::mutex;
+  return *mutex;
+}
 
 class DiscardingSink final : public DatagramSink {
  public:
@@ -76,6 +73,7 @@ wovenline_statistics convert_statistics(const ClientStatistics& source) {
     result.sent_packets[index] = source.sent_packets[index];
     result.expected_packets[index] = source.expected_packets[index];
     result.delivered_packets[index] = source.delivered_packets[index];
+    result.estimated_packets[index] = source.estimated_packets[index];
   }
   return result;
 }
@@ -85,7 +83,8 @@ wovenline_statistics convert_statistics(const ClientStatistics& source) {
 CallDriver::CallDriver(const wovenline_options& options, const Ticket& ticket, const std::optional<IpAddress>& bind_ip)
     : options_(options),
       start_time_(read_clock()),
-      sockets_(bind_ip, options.disable_tls == 0, ticket.rates_kbit_s[to_index(Layer::kAudio)]),
+      log_(options),
+      sockets_(bind_ip, make_sockets_config(ticket), log_),
       client_(make_client_config(), ticket, start_time_, entropy_),
       registration_(ticket),
       next_timeout_(start_time_) {
@@ -95,10 +94,11 @@ CallDriver::CallDriver(const wovenline_options& options, const Ticket& ticket, c
 
 void CallDriver::start_call() {
   if (options_.use_application_loop != 0) return;
-  wake_timer_.emplace();
+  wake_timer_.emplace(sockets_.get_poller());
   // A callback on the new thread must find thread_ assigned.
   const std::scoped_lock lock(mutex_);
-  thread_ = start_background_thread(&CallDriver::run_thread, shared_from_this());
+  thread_ = start_background_thread(
+      [driver = shared_from_this()] { run_as_media_thread("wovenline", [&] { driver->run_thread(); }); });
 }
 
 Instant CallDriver::read_clock() const {
@@ -106,24 +106,79 @@ Instant CallDriver::read_clock() const {
                                            : read_unslewed_clock();
 }
 
+CallSocketsConfig CallDriver::make_sockets_config(const Ticket& ticket) {
+  const auto configure_socket = [this](int fd, const std::optional<IpAddress>& bind_ip) {
+    if (options_.configure_socket == nullptr || is_closed_) return;
+    options_.configure_socket(options_.user_data, fd, bind_ip ? bind_ip->to_string().c_str() : nullptr);
+  };
+  return {options_.disable_tls == 0, ticket.rates_kbit_s[to_index(Layer::kAudio)], configure_socket};
+}
+
 ClientConfig CallDriver::make_client_config() {
-  ClientConfig config{.has_ipv4 = sockets_.can_reach(IpAddress::from_ipv4(INADDR_ANY)),
-                      .has_ipv6 = sockets_.can_reach(IpAddress{}),
-                      .has_tls = options_.disable_tls == 0};
+  ClientConfig config{.first_network = make_network_config(0, false), .has_tls = options_.disable_tls == 0};
   config.read_tcp_round_trip_time = [this](const SocketAddress& relay) {
     return sockets_.read_tcp_round_trip_time(relay);
   };
-  config.change_udp_port = [this] { sockets_.change_udp_port(); };
+  config.close_udp_port = [this](NetworkId id, uint8_t port_index) { sockets_.close_udp_port(id, port_index); };
+  config.close_network = [this](NetworkId id) { sockets_.close_network(id); };
   if (options_.on_discarded_packet != nullptr) {
     config.observe_discarded_packet = [this](Layer layer, Bytes payload) {
       const wovenline_packet packet = make_packet(layer, payload, {});
       options_.on_discarded_packet(options_.user_data, &packet);
     };
   }
+  config.accepts_messages = options_.on_message != nullptr;
   return config;
 }
 
-bool CallDriver::send_frame(Layer layer, std::span<const wovenline_buffer> packets, Duration age) {
+NetworkConfig CallDriver::make_network_config(NetworkId id, bool is_metered) const {
+  return {.has_ipv4 = sockets_.can_reach(id, IpAddress::from_ipv4(INADDR_ANY)),
+          .has_ipv6 = sockets_.can_reach(id, IpAddress{}),
+          .is_metered = is_metered};
+}
+
+NetworkId CallDriver::check_network_id(uint32_t network_id) const {
+  if (!std::in_range<NetworkId>(network_id) || !sockets_.has_network(network_id))
+    throw std::invalid_argument("the call has no network with network_id " + std::to_string(network_id));
+  return network_id;
+}
+
+NetworkId CallDriver::add_network(const IpAddress& bind_ip, bool is_metered) {
+  const std::scoped_lock lock(mutex_);
+  if (sockets_.get_network_count() == WOVENLINE_MAX_NETWORK_COUNT)
+    throw std::invalid_argument("a call has at most " + std::to_string(WOVENLINE_MAX_NETWORK_COUNT) + " networks");
+  NetworkId id = last_network_id_ + 1;
+  while (sockets_.has_network(id)) ++id;
+  sockets_.add_network(id, bind_ip);
+  last_network_id_ = id;
+  client_.set_network(id, make_network_config(id, is_metered));
+  poll_client();
+  return id;
+}
+
+void CallDriver::set_network_metered(uint32_t network_id, bool is_metered) {
+  const std::scoped_lock lock(mutex_);
+  const NetworkId id = check_network_id(network_id);
+  client_.set_network(id, make_network_config(id, is_metered));
+  poll_client();
+}
+
+void CallDriver::remove_network(uint32_t network_id) {
+  const std::scoped_lock lock(mutex_);
+  client_.remove_network(read_clock(), check_network_id(network_id));
+  poll_client();
+}
+
+wovenline_network_statistics CallDriver::get_network_statistics(uint32_t network_id) {
+  const std::scoped_lock lock(mutex_);
+  const NetworkBytes& bytes = sockets_.get_bytes(check_network_id(network_id));
+  return {.struct_size = sizeof(wovenline_network_statistics),
+          .sent_bytes = bytes.sent,
+          .received_bytes = bytes.received,
+          .is_selected = client_.get_statistics().primary_network == network_id};
+}
+
+bool CallDriver::send_frame(Layer layer, std::span<const wovenline_buffer> packets, Duration age, bool is_key_frame) {
   // The wait for the lock counts against the deadline.
   const Instant offer_time = read_clock() - age;
   const std::scoped_lock lock(mutex_);
@@ -131,9 +186,18 @@ bool CallDriver::send_frame(Layer layer, std::span<const wovenline_buffer> packe
   frame_payloads_.clear();
   for (const wovenline_buffer& packet : packets) frame_payloads_.emplace_back(packet.data, packet.size);
   const Instant now = read_clock();
-  const bool is_complete = client_.send_frame(now, layer, frame_payloads_, now - offer_time) == SendResult::kAccepted;
+  const bool is_complete =
+      client_.send_frame(now, layer, frame_payloads_, now - offer_time, is_key_frame) == SendResult::kAccepted;
   poll_client();
   return is_complete;
+}
+
+bool CallDriver::send_message(Bytes bytes, uint64_t* message_id) {
+  const std::scoped_lock lock(mutex_);
+  const std::optional<DataMessageId> id = client_.send_message(read_clock(), bytes);
+  if (id && message_id != nullptr) *message_id = *id;
+  poll_client();
+  return id.has_value();
 }
 
 void CallDriver::request_key_frame(Layer layer) {
@@ -145,6 +209,12 @@ void CallDriver::request_key_frame(Layer layer) {
 void CallDriver::set_layer_paused(Layer layer, bool paused) {
   const std::scoped_lock lock(mutex_);
   client_.set_layer_paused(layer, paused);
+  poll_client();
+}
+
+void CallDriver::set_layer_subscribed(Layer layer, bool is_subscribed) {
+  const std::scoped_lock lock(mutex_);
+  client_.set_layer_subscribed(layer, is_subscribed);
   poll_client();
 }
 
@@ -193,7 +263,7 @@ void CallDriver::finish_close(Duration clock_offset) {
       if (timeout == kNever || has_exit_timed_out()) return;
       // If a callback has closed the call, process_io needs the lock to return.
       lock.unlock();
-      wait_until_readable(sockets_.get_fd(), timeout - read_time());
+      sockets_.get_poller().wait_for_any_fd(timeout - read_time());
       lock.lock();
       sockets_.receive_datagrams([&](const NetworkPath& source, MutableBytes datagram, Instant /*arrival_time*/) {
         client_.receive_datagram(read_time(), source, datagram);
@@ -206,7 +276,7 @@ void CallDriver::finish_close(Duration clock_offset) {
 
 void CallDriver::release_thread() {
   if (!OpenSslUser::is_available()) return thread_.detach();
-  std::unique_lock lock(join_mutex);
+  std::unique_lock lock(get_join_mutex());
   for (const CallDriver* driver = this; driver != nullptr; driver = driver->joined_driver_) {
     // The thread is inside a callback, and is_closed_ prevents the next one.
     if (driver == thread_driver) return thread_.detach();
@@ -234,12 +304,13 @@ wovenline_statistics CallDriver::get_statistics() {
   wovenline_statistics statistics = convert_statistics(client_.get_statistics());
   statistics.duration_us = (read_clock() - start_time_).count();
   statistics.local_drops = sockets_.get_local_drop_count();
+  statistics.audio_target_kbit_s = client_.get_send_target().audio_rate_kbit_s;
   return statistics;
 }
 
 Duration CallDriver::get_timeout() {
   const std::scoped_lock lock(mutex_);
-  return pending_events_.empty() ? std::clamp(next_timeout_ - read_clock(), Duration::zero(), kMaxTimeout)
+  return !has_pending_callback() ? std::clamp(next_timeout_ - read_clock(), Duration::zero(), kMaxTimeout)
                                  : Duration::zero();
 }
 
@@ -258,7 +329,10 @@ void CallDriver::process_io() {
     deliver_packets(lock);
     if (is_closed_) return;
   }
+  deliver_messages(lock);
+  if (is_closed_) return;
   poll_client();
+  deliver_log_records(lock);
   deliver_events(lock);
 }
 
@@ -289,7 +363,22 @@ void CallDriver::deliver_packets(std::unique_lock<std::mutex>& lock) {
     const bool is_on_time = read_clock() <= received->latest_handoff_time;
     if (is_on_time) options_.on_packet(options_.user_data, &packet);
     lock.lock();
-    if (!is_on_time) client_.discard_popped_packet(*received);
+    if (!is_on_time) client_.discard_popped_packet();
+  }
+}
+
+void CallDriver::deliver_messages(std::unique_lock<std::mutex>& lock) {
+  static_assert(WOVENLINE_MESSAGE_UNKNOWN == static_cast<int>(MessageOutcome::kUnknown));
+  while (!is_closed_) {
+    const std::optional<ByteVector> message = client_.pop_message();
+    const std::optional<MessageResult> result = message ? std::nullopt : client_.pop_message_result();
+    if (!message && !result) return;
+    lock.unlock();
+    if (message) options_.on_message(options_.user_data, message->data(), message->size());
+    if (result && options_.on_message_result != nullptr)
+      options_.on_message_result(options_.user_data, result->id,
+                                 static_cast<wovenline_message_outcome>(result->outcome));
+    lock.lock();
   }
 }
 
@@ -299,6 +388,15 @@ void CallDriver::deliver_events(std::unique_lock<std::mutex>& lock) {
     pending_events_.pop_front();
     lock.unlock();
     options_.on_event(options_.user_data, &event);
+    lock.lock();
+  }
+}
+
+void CallDriver::deliver_log_records(std::unique_lock<std::mutex>& lock) {
+  while (log_.has_record() && !is_closed_) {
+    const CallLog::Record record = log_.pop_record();
+    lock.unlock();
+    options_.on_log(options_.user_data, record.level, record.message.c_str());
     lock.lock();
   }
 }
@@ -329,26 +427,28 @@ void CallDriver::poll_client() {
   }
   sockets_.flush_datagrams();
   negated_send_delay_.add_sample(now, now - read_clock(), kLocalDelayWindow);
-  while (const std::optional<ClientEvent> event = client_.pop_event()) {
+  if (log_.is_enabled(WOVENLINE_LOG_INFO)) log_.record_path(client_.get_statistics());
+  while (const std::optional<ClientEvent> client_event = client_.pop_event()) {
+    const wovenline_event event{static_cast<wovenline_event_type>(client_event->type),
+                                static_cast<wovenline_layer>(client_event->layer), read_state()};
+    log_.record_event(event);
     if (options_.on_event == nullptr) continue;
     if (pending_events_.size() == kMaxPendingEventCount) pending_events_.pop_front();
-    pending_events_.push_back(
-        {static_cast<wovenline_event_type>(event->type), static_cast<wovenline_layer>(event->layer), read_state()});
+    pending_events_.push_back(event);
   }
-  // A timer that is set too early is left alone: that costs one wake-up, whereas moving it costs a system call per
-  // packet.
-  const Instant wake_time = pending_events_.empty() ? next_timeout_ : now;
-  if (wake_timer_ && !is_closed_ && wake_time < wake_time_) {
+  // A timer that is set too early costs one wake-up, whereas moving it costs a system call per packet. So it is
+  // postponed only before a long sleep.
+  const Instant wake_time = !has_pending_callback() ? next_timeout_ : now;
+  if (wake_timer_ && !is_closed_ &&
+      (wake_time < wake_time_ || (wake_time > wake_time_ && wake_time - now > kMinLongSleepTime))) {
     wake_time_ = wake_time;
     wake_timer_->set_timeout(wake_time - now);
   }
 }
 
 void CallDriver::run_thread() {
-  pthread_setname_np(pthread_self(), "wovenline");
   thread_driver = this;
-  std::array<pollfd, 2> entries{{{sockets_.get_fd(), POLLIN}, {wake_timer_->get_fd(), POLLIN}}};
-  for (bool has_timer_expired = true; OpenSslUser::is_available(); has_timer_expired = entries[1].revents != 0) {
+  for (bool has_timer_expired = true; OpenSslUser::is_available();) {
     if (has_timer_expired) {
       const std::scoped_lock lock(mutex_);
       if (is_closed_) return;
@@ -356,14 +456,22 @@ void CallDriver::run_thread() {
     }
     try {
       process_io();
-    } catch (const std::exception&) {
+    } catch (const std::exception& error) {
       // The system is out of memory or descriptors. That must not end the application, and may pass.
+      log_failure(error);
       std::this_thread::sleep_for(kFailureRetryInterval);
     }
-    wait_until_ready(entries, kMaxTimeout);
+    has_timer_expired = wake_timer_->wait_for_expiry(kMaxTimeout);
   }
   // The thread's destructors would free OpenSSL's objects.
-  for (;;) pause();
+  for (;;) std::this_thread::sleep_for(24h);
+}
+
+void CallDriver::log_failure(const std::exception& error) noexcept try {
+  const std::scoped_lock lock(mutex_);
+  log_.add_record(WOVENLINE_LOG_ERROR, std::string("cannot process I/O: ") + error.what());
+} catch (const std::exception&) {
+  // There is no memory for the record either.
 }
 
 }  // namespace wovenline

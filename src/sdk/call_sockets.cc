@@ -1,24 +1,10 @@
 #include "sdk/call_sockets.h"
 
-#include "common/thread_instance.h"
-#include "net/clocks.h"
+#include "net/platform/clock.h"
+#include "net/socket_calls.h"
 
 namespace wovenline {
 namespace {
-
-// Over a second of a three-layer call, which is more than can still meet its deadline.
-constexpr size_t kSocketBufferSize = 512 << 10;
-// A video frame without GRO, as a rule.
-constexpr size_t kReceiveBatchSize = 16;
-
-struct ThreadBuffers {
-  ReceiveBatch receive_batch{kReceiveBatchSize};
-  SendBatch send_batch;
-  // The part of send_batch's drop count that has been charged to a call.
-  uint64_t charged_drop_count = 0;
-};
-
-ThreadBuffers& get_thread_buffers() { return get_thread_instance<ThreadBuffers>(); }
 
 // A preemption between the readings raises the result.
 Duration read_wall_clock_offset() {
@@ -26,115 +12,189 @@ Duration read_wall_clock_offset() {
   return read_wall_clock().time_since_epoch() - boot_time.time_since_epoch();
 }
 
+IpAddress choose_wildcard_ip() { return has_kernel_support(AF_INET6) ? IpAddress{} : IpAddress::from_ipv4(INADDR_ANY); }
+
 }  // namespace
 
-CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls, uint32_t audio_kbit_s)
-    : nat64_(bind_ip),
-      udp_drain_time_(read_boot_clock()),
-      tls_drain_time_(udp_drain_time_),
+CallSockets::Network::Network(const std::optional<IpAddress>& bind_ip, const CallSocketsConfig& config, Poller& poller)
+    : udp_ip(bind_ip ? *bind_ip : choose_wildcard_ip()),
+      configure_socket([bind_ip, &config](int fd) {
+        if (bind_ip) select_interface(fd, *bind_ip);
+        config.configure_socket(fd, bind_ip);
+      }),
+      tls_transport({.bind_ip = udp_ip.is_unspecified() ? std::nullopt : bind_ip,
+                     .configure_socket = configure_socket,
+                     .audio_kbit_s = config.audio_kbit_s},
+                    poller),
+      nat64(bind_ip, configure_socket) {}
+
+CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, CallSocketsConfig config, CallLog& log)
+    : config_(std::move(config)),
+      log_(log),
+      drain_time_(read_boot_clock()),
       max_wall_clock_offset_(read_wall_clock_offset()) {
-  IpAddress ip = bind_ip.value_or(IpAddress{});
-  if (!bind_ip && !has_kernel_support(AF_INET6)) ip = IpAddress::from_ipv4(INADDR_ANY);
-  open_udp_socket(ip);
-  if (!has_tls) return;
-  open_poller();
-  tls_transport_.emplace(
-      TlsTransportConfig{.bind_ip = ip.is_unspecified() ? std::nullopt : bind_ip, .audio_kbit_s = audio_kbit_s},
-      *poller_);
+  add_network(0, bind_ip);
 }
 
-void CallSockets::open_udp_socket(const IpAddress& ip) {
-  udp_socket_.emplace(UdpSocketOptions{.address = {ip}, .dual_stack = true, .buffer_size = kSocketBufferSize});
-  set_socket_option(udp_socket_->get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
+void CallSockets::add_network(NetworkId id, const std::optional<IpAddress>& bind_ip) {
+  try {
+    open_udp_port(networks_.try_emplace(id, bind_ip, config_, poller_).first->second, 0);
+  } catch (const std::exception&) {
+    networks_.erase(id);
+    throw;
+  }
+  log_.add_record(WOVENLINE_LOG_INFO, "network opened: network_id=" + std::to_string(id));
 }
 
-void CallSockets::open_poller() {
-  poller_ = Poller();
-  poller_->add_fd(udp_socket_->get_fd(), udp_socket_->get_fd());
+void CallSockets::close_network(NetworkId id) {
+  for (const auto& ports = networks_.at(id).udp_ports; !ports.empty();) close_udp_port(id, ports.begin()->first);
+  networks_.erase(id);
+  log_.add_record(WOVENLINE_LOG_INFO, "network closed: network_id=" + std::to_string(id));
+}
+
+UdpPort& CallSockets::open_udp_port(Network& network, uint8_t port_index) {
+  const auto [entry, is_new] = network.udp_ports.try_emplace(port_index, network.udp_ip);
+  UdpPort& port = entry->second;
+  if (!is_new) return port;
+  network.configure_socket(port.get_fd());
+  poller_.add_fd(port.get_fd(), port.get_fd());
+  return port;
+}
+
+void CallSockets::close_udp_port(NetworkId id, uint8_t port_index) {
+  flush_datagrams();
+  const auto entry = networks_.at(id).udp_ports.extract(port_index);
+  if (entry.empty()) return;
+  drop_count_ += entry.mapped().get_receive_drop_count();
+  poller_.remove_fd(entry.mapped().get_fd());
+}
+
+// The next datagram opens a new port, which the relay takes for a NAT rebinding.
+void CallSockets::close_port_if_defunct(NetworkId id, uint8_t port_index, const UdpPort& port) {
+  if (!port.is_defunct()) return;
+  close_udp_port(id, port_index);
+  log_.add_record(WOVENLINE_LOG_WARNING,
+                  "replacing a UDP socket that the system disabled: network_id=" + std::to_string(id));
 }
 
 void CallSockets::replace_fd() {
-  // Links follow the new port.
-  if (!poller_) return open_udp_socket(IpAddress(udp_socket_->get_local_address().ip));
-  open_poller();
-  tls_transport_->register_streams();
+  poller_.replace_instance();
+  for (auto& [id, network] : networks_) {
+    for (const auto& [port_index, port] : network.udp_ports) poller_.add_fd(port.get_fd(), port.get_fd());
+    network.tls_transport.register_streams();
+  }
 }
 
-// Linux releases a port that it has chosen itself when the socket is disconnected, and the next send binds another.
-void CallSockets::change_udp_port() {
-  const sockaddr address{.sa_family = AF_UNSPEC, .sa_data = {}};
-  std::ignore = connect(udp_socket_->get_fd(), &address, sizeof address);
+void CallSockets::abort_stalled_streams() {
+  for (auto& [id, network] : networks_) network.tls_transport.abort_stalled_streams();
 }
 
-bool CallSockets::can_reach(const IpAddress& remote) const {
-  const bool may_use_nat64 = remote.is_ipv4() && !udp_socket_->get_local_address().ip.is_loopback();
-  return udp_socket_->can_reach(remote) || may_use_nat64;
+bool CallSockets::can_reach(NetworkId id, const IpAddress& remote) const {
+  const IpAddress& ip = networks_.at(id).udp_ip;
+  // An IPv6 socket reaches IPv4 through the dual stack or NAT64.
+  return remote.is_ipv4() == ip.is_ipv4() || (remote.is_ipv4() && !ip.is_loopback());
+}
+
+uint64_t CallSockets::get_local_drop_count() const {
+  uint64_t drop_count = drop_count_;
+  for (const auto& [id, network] : networks_) {
+    for (const auto& [port_index, port] : network.udp_ports) drop_count += port.get_receive_drop_count();
+  }
+  return drop_count;
 }
 
 bool CallSockets::receive_datagrams(const DatagramHandler& handle_datagram) {
-  const bool has_more_tls = receive_from_streams(handle_datagram);
   const Instant start_time = read_boot_clock();
-  ReceiveBatch& batch = get_thread_buffers().receive_batch;
-  const std::span<const ReceivedDatagram> datagrams = batch.receive_datagrams(*udp_socket_);
-  // The kernel stamps with the wall clock, which may have stepped before or after an arrival.
   const Duration wall_clock_offset = read_wall_clock_offset();
-  max_wall_clock_offset_ = std::max(max_wall_clock_offset_, wall_clock_offset);
-  for (const ReceivedDatagram& datagram : datagrams) {
-    const Instant arrival_time{datagram.kernel_time.time_since_epoch() - max_wall_clock_offset_};
-    // The local address is left out, so that replies follow the device to another network.
-    handle_datagram({.remote = nat64_.translate_source(datagram.source.remote)}, datagram.payload,
-                    std::max(arrival_time, udp_drain_time_));
+  bool has_more = false;
+  // The usual single socket saves the poller's system call.
+  if (const auto first = networks_.begin(); networks_.size() == 1 && first->second.udp_ports.size() == 1 &&
+                                            first->second.tls_transport.get_stream_count() == 0) {
+    has_more = receive_from_port(first->first, first->second.udp_ports.begin()->first, handle_datagram);
+  } else {
+    for (const uint64_t token : poller_.list_ready_tokens())
+      has_more = receive_from_token(token, handle_datagram) || has_more;
   }
-  if (batch.was_full()) return true;
-  udp_drain_time_ = start_time;
+  if (has_more) return true;
+  drain_time_ = start_time;
   max_wall_clock_offset_ = wall_clock_offset;
-  return has_more_tls;
+  return false;
 }
 
 // A stream has no arrival time for each datagram, and is known to be empty only if it has no event.
-bool CallSockets::receive_from_streams(const DatagramHandler& handle_datagram) {
-  const Instant start_time = read_boot_clock();
-  bool has_event = false;
-  if (tls_transport_ && tls_transport_->get_stream_count() > 0) {
-    for (const uint64_t token : poller_->wait_for_events(Duration::zero())) {
-      if (std::cmp_equal(token, udp_socket_->get_fd())) continue;
-      has_event = true;
-      tls_transport_->handle_event(read_boot_clock(), token, [&](NetworkPath path, MutableBytes payload) {
-        path.remote = nat64_.translate_source(path.remote);
-        handle_datagram(path, payload, tls_drain_time_);
-      });
+bool CallSockets::receive_from_token(uint64_t token, const DatagramHandler& handle_datagram) {
+  for (auto& entry : networks_) {
+    const NetworkId id = entry.first;
+    Network& network = entry.second;
+    for (auto& [port_index, port] : network.udp_ports) {
+      if (std::cmp_equal(token, port.get_fd())) return receive_from_port(id, port_index, handle_datagram);
     }
+    network.tls_transport.handle_event(read_boot_clock(), token, [&](NetworkPath path, MutableBytes payload) {
+      network.bytes.received += payload.size() + path.remote.ip.get_header_size();
+      path.remote = network.nat64.translate_source(path.remote);
+      path.network_id = id;
+      handle_datagram(path, payload, drain_time_);
+    });
   }
-  if (!has_event) tls_drain_time_ = start_time;
-  return has_event;
+  return true;
+}
+
+bool CallSockets::receive_from_port(NetworkId id, uint8_t port_index, const DatagramHandler& handle_datagram) {
+  Network& network = networks_.at(id);
+  UdpPort& port = network.udp_ports.at(port_index);
+  const UdpPort::Batch batch = port.receive_datagrams();
+  // The kernel stamps with the wall clock, which may have stepped before or after an arrival.
+  max_wall_clock_offset_ = std::max(max_wall_clock_offset_, read_wall_clock_offset());
+  for (const ReceivedDatagram& datagram : batch.datagrams) {
+    network.bytes.received += datagram.payload.size() + datagram.source.remote.ip.get_header_size();
+    const Instant arrival_time{datagram.kernel_time.time_since_epoch() - max_wall_clock_offset_};
+    // The local address is left out, so that replies follow the device to another network.
+    handle_datagram({.remote = network.nat64.translate_source(datagram.source.remote), .network_id = id},
+                    datagram.payload, std::max(arrival_time, drain_time_));
+  }
+  close_port_if_defunct(id, port_index, port);
+  return batch.may_have_more;
 }
 
 Duration CallSockets::read_tcp_round_trip_time(const SocketAddress& remote) {
-  if (!tls_transport_) return {};
-  return tls_transport_->read_min_round_trip_time(nat64_.translate_destination(read_boot_clock(), remote));
+  Duration shortest{};
+  for (auto& [id, network] : networks_) {
+    const Duration round_trip_time =
+        network.tls_transport.read_min_round_trip_time(network.nat64.translate_destination(read_boot_clock(), remote));
+    if (round_trip_time > 0s && (shortest == 0s || round_trip_time < shortest)) shortest = round_trip_time;
+  }
+  return shortest;
 }
 
-MutableBytes CallSockets::begin_datagram() { return get_thread_buffers().send_batch.begin_datagram(); }
+MutableBytes CallSockets::begin_datagram() { return UdpPort::begin_datagram(); }
 
 void CallSockets::commit_datagram(const NetworkPath& path, size_t size) {
   const Instant now = read_boot_clock();
-  NetworkPath translated = path;
-  translated.remote = nat64_.translate_destination(now, path.remote);
-  SendBatch& batch = get_thread_buffers().send_batch;
-  if (path.transport == Transport::kUdp) {
-    batch.select_socket(*udp_socket_);
-    batch.commit_datagram(translated, size);
-  } else if (!tls_transport_ || !tls_transport_->queue_datagram(now, translated, batch.begin_datagram().first(size))) {
-    ++send_drop_count_;
+  Network& network = networks_.at(path.network_id);
+  const NetworkPath translated{network.nat64.translate_destination(now, path.remote), path.local, path.transport};
+  network.bytes.sent += size + translated.remote.ip.get_header_size();
+  if (path.transport != Transport::kUdp) {
+    drop_count_ += !config_.has_tls ||
+                   !network.tls_transport.queue_datagram(now, translated, UdpPort::begin_datagram().first(size));
+    return;
+  }
+  try {
+    UdpPort& port = open_udp_port(network, path.port_index);
+    port.commit_datagram(translated, size);
+    close_port_if_defunct(path.network_id, path.port_index, port);
+  } catch (const std::system_error& error) {
+    // The network has lost its address, or the process is out of descriptors. The other paths go on.
+    ++drop_count_;
+    log_.add_record(WOVENLINE_LOG_ERROR, "cannot open a UDP socket: network_id=" + std::to_string(path.network_id) +
+                                             ": " + error.code().message());
   }
 }
 
 void CallSockets::flush_datagrams() {
-  ThreadBuffers& buffers = get_thread_buffers();
-  buffers.send_batch.flush_datagrams();
-  const uint64_t drop_count = buffers.send_batch.get_counters().dropped_datagrams;
-  send_drop_count_ += drop_count - std::exchange(buffers.charged_drop_count, drop_count);
-  if (tls_transport_ && !tls_transport_->is_idle()) tls_transport_->flush_streams(read_boot_clock());
+  drop_count_ += UdpPort::flush_datagrams();
+  for (auto& [id, network] : networks_) {
+    if (!network.tls_transport.is_idle()) network.tls_transport.flush_streams(read_boot_clock());
+  }
 }
 
 }  // namespace wovenline

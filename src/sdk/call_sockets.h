@@ -1,39 +1,58 @@
-// The sockets of one call: UDP, and TLS streams while the client falls back to them.
+// The sockets of one call. Each of its networks has UDP ports, and TLS streams while the client falls back to them.
 #pragma once
 
+#include <map>
 #include <optional>
 
-#include "net/receive_batch.h"
-#include "net/send_batch.h"
+#include "net/platform/udp_port.h"
 #include "net/tls_transport.h"
+#include "sdk/call_log.h"
 #include "sdk/nat64_translator.h"
 
 namespace wovenline {
 
-// The batch buffers belong to the calling thread, so a process can hold thousands of calls. One thread at a time uses
-// an instance, and it calls flush_datagrams before it uses another.
+// With the headers of IP and UDP, which stand in for those of TCP and TLS.
+struct NetworkBytes {
+  uint64_t sent = 0;
+  uint64_t received = 0;
+};
+
+struct CallSocketsConfig {
+  bool has_tls = true;
+  uint32_t audio_kbit_s = 0;
+  // Sees each new socket before it sends, with the bind_ip of its network.
+  std::function<void(int fd, const std::optional<IpAddress>& bind_ip)> configure_socket;
+};
+
+// One thread at a time uses an instance, and it calls flush_datagrams before it uses another.
 class CallSockets final : public DatagramSink {
  public:
   // earliest_arrival_time is a lower bound, on the boot clock, on when the kernel received datagram.
   using DatagramHandler =
       std::function<void(const NetworkPath& source, MutableBytes datagram, Instant earliest_arrival_time)>;
 
-  // Without bind_ip it carries both IP families, or IPv4 alone on a kernel without IPv6.
-  CallSockets(const std::optional<IpAddress>& bind_ip, bool has_tls, uint32_t audio_kbit_s);
+  // bind_ip is that of network 0.
+  CallSockets(const std::optional<IpAddress>& bind_ip, CallSocketsConfig config, CallLog& log);
+
+  // Without bind_ip it carries both IP families, or IPv4 alone on a kernel without IPv6. Throws std::system_error if it
+  // cannot bind.
+  void add_network(NetworkId id, const std::optional<IpAddress>& bind_ip);
+  void close_network(NetworkId id);
+  void close_udp_port(NetworkId id, uint8_t port_index);
+  bool has_network(NetworkId id) const { return networks_.contains(id); }
+  size_t get_network_count() const { return networks_.size(); }
+  const NetworkBytes& get_bytes(NetworkId id) const { return networks_.at(id).bytes; }
 
   // Readable while receive_datagrams has work.
-  int get_fd() const { return poller_ ? poller_->get_fd() : udp_socket_->get_fd(); }
+  int get_fd() const { return poller_.get_fd(); }
+  Poller& get_poller() { return poller_; }
   // Closes the file of get_fd, which removes it from any epoll instance of the application, and opens another.
   void replace_fd();
-  // Keeps the file of get_fd.
-  void change_udp_port();
-  void abort_stalled_streams() {
-    if (tls_transport_) tls_transport_->abort_stalled_streams();
-  }
-  bool can_reach(const IpAddress& remote) const;
+  void abort_stalled_streams();
+  bool can_reach(NetworkId id, const IpAddress& remote) const;
   // See TlsTransport::read_min_round_trip_time.
   Duration read_tcp_round_trip_time(const SocketAddress& remote);
-  uint64_t get_local_drop_count() const { return send_drop_count_ + udp_socket_->get_receive_drop_count(); }
+  uint64_t get_local_drop_count() const;
 
   // Reads one batch, and returns whether more may be waiting. handle_datagram must not send.
   bool receive_datagrams(const DatagramHandler& handle_datagram);
@@ -43,19 +62,33 @@ class CallSockets final : public DatagramSink {
   void flush_datagrams();
 
  private:
-  void open_udp_socket(const IpAddress& ip);
-  void open_poller();
-  bool receive_from_streams(const DatagramHandler& handle_datagram);
+  struct Network {
+    Network(const std::optional<IpAddress>& bind_ip, const CallSocketsConfig& config, Poller& poller);
 
-  std::optional<UdpSocket> udp_socket_;
-  std::optional<Poller> poller_;
-  std::optional<TlsTransport> tls_transport_;
-  Nat64Translator nat64_;
-  uint64_t send_drop_count_ = 0;
+    IpAddress udp_ip;
+    std::function<void(int fd)> configure_socket;
+    // By port index. Sending opens a missing one.
+    std::map<uint8_t, UdpPort> udp_ports;
+    TlsTransport tls_transport;
+    Nat64Translator nat64;
+    NetworkBytes bytes;
+  };
+
+  UdpPort& open_udp_port(Network& network, uint8_t port_index);
+  void close_port_if_defunct(NetworkId id, uint8_t port_index, const UdpPort& port);
+  // Both return whether more may be waiting.
+  bool receive_from_port(NetworkId id, uint8_t port_index, const DatagramHandler& handle_datagram);
+  bool receive_from_token(uint64_t token, const DatagramHandler& handle_datagram);
+
+  const CallSocketsConfig config_;
+  CallLog& log_;
+  Poller poller_;
+  std::map<NetworkId, Network> networks_;
+  // Refused sends, and the receive drops of closed sockets.
+  uint64_t drop_count_ = 0;
   // When the sockets were last known to be empty, on the boot clock.
-  Instant udp_drain_time_;
-  Instant tls_drain_time_;
-  // The wall clock minus the boot clock: the largest value since udp_drain_time_.
+  Instant drain_time_;
+  // The wall clock minus the boot clock: the largest value since drain_time_.
   Duration max_wall_clock_offset_;
 };
 

@@ -1,7 +1,6 @@
 #include "sdk/close_threads.h"
 
 #include <openssl/crypto.h>
-#include <pthread.h>
 
 #include <atomic>
 #include <cstdlib>
@@ -9,8 +8,8 @@
 #include <mutex>
 #include <utility>
 
-#include "net/clocks.h"
-#include "sdk/background_thread.h"
+#include "net/platform/clock.h"
+#include "net/platform/thread.h"
 
 namespace wovenline {
 namespace {
@@ -31,7 +30,6 @@ struct ThreadRegistry {
   std::mutex mutex;
   std::list<CloseThread> threads;
   bool is_exiting = false;
-  Instant exit_deadline = kNever;
 };
 
 // Never freed, because static objects may close calls.
@@ -51,7 +49,7 @@ void join_threads() {
 void initialize_registry() {
   create_registry();
   // A child process has none of the threads.
-  pthread_atfork(nullptr, nullptr, create_registry);
+  add_fork_handler(create_registry);
   std::ignore = std::atexit(join_threads);
   OPENSSL_atexit(join_threads);
 }

@@ -1,10 +1,10 @@
 #include "sdk/instance_registration.h"
 
-#include <pthread.h>
-
 #include <deque>
 #include <mutex>
 #include <set>
+
+#include "net/platform/thread.h"
 
 namespace wovenline {
 namespace {
@@ -32,7 +32,7 @@ InstanceRegistration::InstanceRegistration(const Ticket& ticket) {
   std::call_once(initialization, [] {
     create_instance_table();
     // Another thread may hold the mutex at a fork.
-    pthread_atfork(nullptr, nullptr, create_instance_table);
+    add_fork_handler(create_instance_table);
   });
   const std::scoped_lock lock(instance_table->mutex);
   const size_t key_hash = std::hash<std::string_view>{}(to_text(ticket.end_to_end_key));

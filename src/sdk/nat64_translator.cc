@@ -1,12 +1,10 @@
 #include "sdk/nat64_translator.h"
 
-#include <netdb.h>
-
 #include <algorithm>
 #include <span>
 
+#include "net/platform/thread.h"
 #include "net/socket_calls.h"
-#include "sdk/background_thread.h"
 
 namespace wovenline {
 namespace {
@@ -23,22 +21,6 @@ constexpr size_t kMaxLookupCount = 4;
 constexpr size_t kMaxDestinationCount = 64;
 // RFC 6052 keeps this byte zero.
 constexpr size_t kReservedByteIndex = 8;
-
-// Returns nullopt without a route. Connecting a UDP socket sends nothing. Throws std::system_error if the process is
-// out of file descriptors or memory, or the host has lost bind_ip.
-std::optional<IpAddress> find_source_ip(const SocketAddress& destination, const std::optional<IpAddress>& bind_ip) {
-  const int family = get_family(destination.ip);
-  const FileDescriptor probe = open_socket(family, SOCK_DGRAM);
-  if (!probe.is_open() && errno == EAFNOSUPPORT) return std::nullopt;
-  check_system_call(probe.get(), "cannot open a socket to look up a route");
-  if (bind_ip && !bind_ip->is_unspecified()) {
-    if (family != get_family(*bind_ip)) return std::nullopt;
-    bind_socket(probe.get(), {*bind_ip});
-  }
-  const KernelAddress address = to_kernel_address(destination, family);
-  if (connect(probe.get(), &address.generic, address.get_size()) != 0) return std::nullopt;
-  return get_bound_address(probe.get()).ip;
-}
 
 std::optional<Nat64Prefix> look_up_prefix() {
   const addrinfo hints{.ai_family = AF_INET6, .ai_socktype = SOCK_DGRAM};
@@ -102,13 +84,30 @@ SocketAddress Nat64Translator::translate_source(const SocketAddress& source) con
   return source;
 }
 
+// Returns nullopt without a route. Connecting a UDP socket sends nothing. Throws std::system_error if the process is
+// out of file descriptors or memory, or the host has lost bind_ip_.
+std::optional<IpAddress> Nat64Translator::find_source_ip(const SocketAddress& destination) const {
+  const int family = get_family(destination.ip);
+  const FileDescriptor probe = open_socket(family, SOCK_DGRAM);
+  if (!probe.is_open() && has_socket_error(kErrorFamilyUnsupported)) return std::nullopt;
+  check_system_call(probe.get(), "cannot open a socket to look up a route");
+  if (bind_ip_ && !bind_ip_->is_unspecified()) {
+    if (family != get_family(*bind_ip_)) return std::nullopt;
+    bind_socket(probe.get(), {*bind_ip_});
+  }
+  configure_socket_(probe.get());
+  const KernelAddress address = to_kernel_address(destination, family);
+  if (connect(probe.get(), &address.generic, address.get_size()) != 0) return std::nullopt;
+  return get_bound_address(probe.get()).ip;
+}
+
 void Nat64Translator::check_destination(Instant now, const SocketAddress& relay, Destination& destination) {
-  if (find_source_ip(relay, bind_ip_)) {
+  if (find_source_ip(relay)) {
     destination = {now, relay.ip};
     return;
   }
   const IpAddress translated = prefix_.embed_ipv4(relay.ip);
-  const std::optional<IpAddress> source = find_source_ip({translated, relay.port}, bind_ip_);
+  const std::optional<IpAddress> source = find_source_ip({translated, relay.port});
   if (source != destination.ipv6_source) lookup_interval_ = {};
   if (source && source != std::exchange(last_source_, source)) has_dns64_ = false;
   destination = {now, source ? translated : relay.ip, source};

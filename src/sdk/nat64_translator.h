@@ -28,8 +28,10 @@ std::optional<Nat64Prefix> find_nat64_prefix(const std::vector<IpAddress>& recor
 // Never blocks. One thread at a time uses an instance.
 class Nat64Translator {
  public:
-  // bind_ip is that of the call's sockets.
-  explicit Nat64Translator(const std::optional<IpAddress>& bind_ip) : bind_ip_(bind_ip) {}
+  // The arguments are those of the call's sockets.
+  explicit Nat64Translator(
+      const std::optional<IpAddress>& bind_ip, std::function<void(int fd)> configure_socket = [](int) {})
+      : bind_ip_(bind_ip), configure_socket_(std::move(configure_socket)) {}
 
   // The address to send to: relay itself, unless that is IPv4 and the host has a route only to its IPv6 form.
   SocketAddress translate_destination(Instant now, const SocketAddress& relay);
@@ -44,11 +46,13 @@ class Nat64Translator {
     std::optional<IpAddress> ipv6_source;
   };
 
+  std::optional<IpAddress> find_source_ip(const SocketAddress& destination) const;
   void check_destination(Instant now, const SocketAddress& relay, Destination& destination);
   void start_lookup(Instant now);
   void collect_lookups();
 
   std::optional<IpAddress> bind_ip_;
+  std::function<void(int fd)> configure_socket_;
   // By the relay's IPv4 address.
   std::map<IpAddress, Destination> destinations_;
   Nat64Prefix prefix_;

@@ -1,10 +1,11 @@
 #include "sdk/openssl_user.h"
 
 #include <openssl/crypto.h>
-#include <unistd.h>
 
 #include <atomic>
 #include <set>
+
+#include "net/platform/thread.h"
 
 namespace wovenline {
 namespace {
@@ -27,7 +28,7 @@ UserRegistry& get_registry() {
 
 }  // namespace
 
-OpenSslUser::OpenSslUser(std::mutex& mutex) : mutex_(mutex), process_id_(getpid()) {
+OpenSslUser::OpenSslUser(std::mutex& mutex) : mutex_(mutex), process_id_(get_process_id()) {
   [[maybe_unused]] static const int registration_result = OPENSSL_atexit(handle_cleanup);
   const std::scoped_lock lock(get_registry().mutex);
   get_registry().users.insert(this);
@@ -45,7 +46,7 @@ void OpenSslUser::handle_cleanup() {
   const std::scoped_lock lock(get_registry().mutex);
   for (const OpenSslUser* user : get_registry().users) {
     // After a fork, no thread would unlock the mutex of an inherited call.
-    if (user->process_id_ != getpid()) continue;
+    if (user->process_id_ != get_process_id()) continue;
     const std::scoped_lock user_lock(user->mutex_);
   }
 }

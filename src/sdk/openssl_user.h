@@ -2,8 +2,6 @@
 // run and before the destructors of the application's static objects.
 #pragma once
 
-#include <sys/types.h>
-
 #include <mutex>
 
 namespace wovenline {
@@ -23,7 +21,7 @@ class OpenSslUser {
   static void handle_cleanup();
 
   std::mutex& mutex_;
-  const pid_t process_id_;
+  const int process_id_;
 };
 
 }  // namespace wovenline

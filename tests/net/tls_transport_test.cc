@@ -102,6 +102,18 @@ class TlsTransportTest : public testing::Test {
   ByteVector filler = ByteVector(1000, 1);
 };
 
+TEST(TlsStreamTest, ClientHelloHasAServerName) {
+  std::array<int, 2> fds{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, fds.data()), 0);
+  const FileDescriptor server_socket(fds[1]);
+  Poller poller;
+  TlsStream stream(FileDescriptor{fds[0]}, TlsEndpoint::kClient, poller);
+  stream.flush_output();
+  std::string hello(4096, 0);
+  ASSERT_GT(read(server_socket.get(), hello.data(), hello.size()), 0);
+  EXPECT_THAT(hello, testing::HasSubstr("relay.wovenline.internal"));
+}
+
 TEST_F(TlsTransportTest, KeepsDatagramBoundariesInBothDirections) {
   std::vector<ByteVector> expected;
   for (size_t index = 0; index < 30; ++index) expected.emplace_back(kMaxDatagramSize - index * 50, index);

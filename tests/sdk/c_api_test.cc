@@ -55,6 +55,8 @@ TEST_F(CApiTest, CarriesEveryPayloadSizeAndReportsTheRoute) {
   const wovenline_statistics record = second.call.close_call();
   EXPECT_GE(record.delivered_packets[WOVENLINE_LAYER_VIDEO1], 6);
   EXPECT_EQ(record.primary_relay_id, 2);
+  EXPECT_GT(record.audio_target_kbit_s, 0);
+  EXPECT_LE(record.audio_target_kbit_s, 128);
 }
 
 TEST_F(CApiTest, RefusesAWholeFrameIfOnePacketHasAnInvalidSize) {
@@ -69,6 +71,43 @@ TEST_F(CApiTest, RefusesAWholeFrameIfOnePacketHasAnInvalidSize) {
   }
   EXPECT_EQ(caller.call.get_statistics().offered_packets[WOVENLINE_LAYER_VIDEO0], 0);
   EXPECT_THROW(caller.call.process_io(), CallError);
+}
+
+TEST_F(CApiTest, CarriesMessagesInOrderAndReportsEachResult) {
+  std::mutex mutex;
+  std::vector<std::string> messages;
+  std::vector<std::pair<uint64_t, wovenline_message_outcome>> results;
+  const auto record_message = [&](std::string_view message) {
+    const std::scoped_lock lock(mutex);
+    messages.emplace_back(message);
+  };
+  const auto record_result = [&](uint64_t id, wovenline_message_outcome outcome) {
+    const std::scoped_lock lock(mutex);
+    results.emplace_back(id, outcome);
+  };
+  const auto wait_for_results = [&](size_t count) {
+    return wait_until([&] {
+      const std::scoped_lock lock(mutex);
+      return results.size() == count;
+    });
+  };
+  RecordingCaller first(tickets[0], {.on_message_result = record_result});
+  const std::vector<std::string> expected_messages{"muted", std::string(WOVENLINE_MAX_MESSAGE_SIZE, 'x'), "!"};
+  for (size_t index = 0; index < expected_messages.size(); ++index)
+    EXPECT_EQ(first.call.send_message(expected_messages[index]), index + 1);
+  EXPECT_THROW(first.call.send_message(""), CallError);
+  EXPECT_THROW(first.call.send_message(expected_messages[1] + 'x'), CallError);
+  EXPECT_THAT(wovenline_get_last_error(), HasSubstr("but has 16385"));
+  RecordingCaller second(tickets[1], {.on_message = record_message, .on_message_result = record_result});
+  ASSERT_TRUE(wait_for_results(3));
+  second.call.send_message("the first caller has no on_message");
+  ASSERT_TRUE(wait_for_results(4));
+  const std::scoped_lock lock(mutex);
+  EXPECT_EQ(messages, expected_messages);
+  EXPECT_EQ(results, (decltype(results){{1, WOVENLINE_MESSAGE_DELIVERED},
+                                        {2, WOVENLINE_MESSAGE_DELIVERED},
+                                        {3, WOVENLINE_MESSAGE_DELIVERED},
+                                        {1, WOVENLINE_MESSAGE_NOT_DELIVERED}}));
 }
 
 TEST_F(CApiTest, PausesLayersAndCarriesKeyFrameRequests) {
@@ -86,6 +125,20 @@ TEST_F(CApiTest, PausesLayersAndCarriesKeyFrameRequests) {
       return event.type == WOVENLINE_EVENT_KEY_FRAME_REQUEST && event.layer == WOVENLINE_LAYER_VIDEO1;
     });
   }));
+}
+
+TEST_F(CApiTest, MarksKeyFramesAndUnsubscribesOnlyVideoLayers) {
+  RecordingCaller first(tickets[0]);
+  RecordingCaller second(tickets[1]);
+  ASSERT_TRUE(first.exchange_audio(second));
+  const ByteVector bytes(10);
+  const std::vector<wovenline_buffer> frame{{bytes.data(), bytes.size()}};
+  EXPECT_THROW(first.call.send_key_frame(WOVENLINE_LAYER_AUDIO, frame), CallError);
+  EXPECT_THROW(second.call.set_layer_subscribed(WOVENLINE_LAYER_AUDIO, false), CallError);
+  for (const bool is_subscribed : {false, true}) {
+    second.call.set_layer_subscribed(WOVENLINE_LAYER_VIDEO0, is_subscribed);
+    EXPECT_TRUE(wait_until([&] { return first.call.send_key_frame(WOVENLINE_LAYER_VIDEO0, frame) == is_subscribed; }));
+  }
 }
 
 TEST_F(CApiTest, CallbacksMaySendAndStillReadTheirPacket) {

@@ -55,16 +55,28 @@ TEST(CallLifetimeTest, ReopenedCallContinuesTheBurstAllowanceOnAnotherClock) {
   ticket.rates_kbit_s = {64, 300};
   const std::string encoded_ticket = encode_ticket(ticket);
   int64_t clock_us = Duration{10h}.count();
+  static bool has_key_frame_request = false;
   const wovenline_options options{.struct_size = sizeof options,
                                   .ticket = encoded_ticket.c_str(),
                                   .use_application_loop = 1,
                                   .user_data = &clock_us,
+                                  .on_event =
+                                      [](void* /*user_data*/, const wovenline_event* event) {
+                                        has_key_frame_request |= event->type == WOVENLINE_EVENT_KEY_FRAME_REQUEST;
+                                      },
                                   .read_clock_us = [](void* user_data) { return *static_cast<int64_t*>(user_data); }};
   const ByteVector payload(1000);
   const std::vector<wovenline_buffer> frame(65, {payload.data(), payload.size()});
   for (const wovenline_result expected_result : {WOVENLINE_OK, WOVENLINE_DROPPED}) {
     wovenline_call* call = nullptr;
     ASSERT_EQ(wovenline_open_call(&options, &call), WOVENLINE_OK) << wovenline_get_last_error();
+    // The relay has not answered yet.
+    EXPECT_EQ(wovenline_send_frame(call, WOVENLINE_LAYER_VIDEO0, frame.data(), frame.size()), WOVENLINE_DROPPED);
+    EXPECT_TRUE(wait_until([&] {
+      clock_us += Duration{1ms}.count();
+      wovenline_process_io(call);
+      return std::exchange(has_key_frame_request, false);
+    }));
     EXPECT_EQ(wovenline_send_frame(call, WOVENLINE_LAYER_VIDEO0, frame.data(), frame.size()), expected_result);
     if (expected_result == WOVENLINE_DROPPED) {
       clock_us += Duration{300ms}.count();

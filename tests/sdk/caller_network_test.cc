@@ -41,6 +41,35 @@ TEST(IpFamilies, ADualStackCallerUsesTheFamilyThatWorks) {
   expect_working_call(mesh, "", "");
 }
 
+TEST(TwoNetworks, CallMovesToTheMeteredNetworkWhenTheOtherIsRemoved) {
+  TestMesh mesh({{{"127.0.0.1"}}, {{"127.0.0.1"}}});
+  const std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {1}}});
+  RecordingCaller first(tickets[0], {.bind_ip = "127.0.0.2"});
+  RecordingCaller second(tickets[1]);
+  const uint32_t network_id = first.call.add_network("127.0.0.3", true);
+  ASSERT_TRUE(first.exchange_audio(second));
+  first.call.remove_network(0);
+  wovenline_network_statistics statistics{.struct_size = sizeof statistics};
+  ASSERT_TRUE(wait_until([&] {
+    return wovenline_get_network_statistics(first.call.get_handle(), 0, &statistics) ==
+           WOVENLINE_ERROR_INVALID_ARGUMENT;
+  }));
+  EXPECT_THAT(wovenline_get_last_error(), testing::HasSubstr("no network with network_id 0"));
+  const uint64_t received_bytes = first.call.get_network_statistics(network_id).received_bytes;
+  EXPECT_TRUE(first.exchange_audio(second));
+  EXPECT_GT(first.call.get_network_statistics(network_id).received_bytes, received_bytes);
+  EXPECT_EQ(first.call.get_network_statistics(network_id).is_selected, 1);
+}
+
+TEST(TwoNetworks, InvalidNetworksAreRefused) {
+  TestMesh mesh({{{"127.0.0.1"}}, {{"127.0.0.1"}}});
+  RecordingCaller caller(mesh.make_tickets({{{0}, {1}}})[0]);
+  EXPECT_THROW(caller.call.add_network("wlan0", false), CallError);
+  EXPECT_THROW(caller.call.set_network_metered(256, true), CallError);
+  for (int count = 1; count < WOVENLINE_MAX_NETWORK_COUNT; ++count) caller.call.add_network("127.0.0.3", true);
+  EXPECT_THROW(caller.call.add_network("127.0.0.3", true), CallError);
+}
+
 // From now on this process and its children see a kernel without IPv6.
 void refuse_ipv6_sockets() {
   std::array<sock_filter, 6> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),

@@ -86,7 +86,9 @@ TEST_F(GatewayTest, DropsDatagramsThatExpiredWhileItWasPaused) {
   sender.send_signal(SIGCONT);
   ASSERT_TRUE(transfer_text("after"));
   EXPECT_THAT(received_texts, testing::ElementsAre("after", "before"));
-  EXPECT_THAT(read_file(get_log_file(0)), HasSubstr("waited past its deadline"));
+  // Another thread writes the log.
+  EXPECT_TRUE(
+      wait_until([&] { return read_file(get_log_file(0)).find("waited past its deadline") != std::string::npos; }));
 }
 
 TEST_F(GatewayTest, WaitInTheInputSocketCountsAgainstTheDeadlineAndInThePeersStatistics) {

@@ -1,10 +1,16 @@
-# libwovenline.so and libwovenline.a: the objects of the SDK's layers, with CMake and pkg-config files.
+# The shared and the static libwovenline: the objects of the SDK's layers, with CMake and pkg-config files.
 include(CMakePackageConfigHelpers)
 find_package(OpenSSL 3 REQUIRED)
 
 # The layers are added in order, so those defined by now are the SDK's.
 get_property(layer_libraries GLOBAL PROPERTY WOVENLINE_LIBRARIES)
-set(system_libraries stdc++ m)
+if(WIN32)
+  set(system_libraries stdc++ ws2_32 winmm)
+elseif(APPLE OR ANDROID)
+  set(system_libraries c++)
+else()
+  set(system_libraries stdc++ m)
+endif()
 foreach(layer_library IN LISTS layer_libraries)
   list(APPEND objects $<TARGET_OBJECTS:${layer_library}>)
   get_target_property(dependencies ${layer_library} LINK_LIBRARIES)
@@ -16,6 +22,7 @@ foreach(layer_library IN LISTS layer_libraries)
 endforeach()
 
 add_library(wovenline_shared SHARED ${objects})
+add_library(wovenline::wovenline ALIAS wovenline_shared)
 add_library(wovenline_static STATIC ${objects})
 foreach(library IN ITEMS wovenline_shared wovenline_static)
   set_target_properties(${library} PROPERTIES OUTPUT_NAME wovenline LINKER_LANGUAGE CXX
@@ -26,9 +33,16 @@ foreach(library IN ITEMS wovenline_shared wovenline_static)
 endforeach()
 set_target_properties(wovenline_shared PROPERTIES EXPORT_NAME wovenline VERSION 1.0.0 SOVERSION 1
                                                   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-# nodelete: threads that used the library run its thread_local destructors when they exit, even after a dlclose.
-target_link_options(wovenline_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
-                                             LINKER:-z,nodelete LINKER:--no-undefined)
+if(WIN32)
+  # The DLL holds its own C++ runtime, so an application of any compiler can load it.
+  target_link_options(wovenline_shared PRIVATE -static LINKER:--gc-sections)
+elseif(APPLE)
+  target_link_options(wovenline_shared PRIVATE LINKER:-dead_strip)
+else()
+  # nodelete: threads that used the library run its thread_local destructors when they exit, even after a dlclose.
+  target_link_options(wovenline_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+                                               LINKER:-z,nodelete LINKER:--no-undefined LINKER:--gc-sections)
+endif()
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/wovenline)
 install(TARGETS wovenline_shared wovenline_static EXPORT wovenline-targets COMPONENT sdk)

@@ -1,4 +1,4 @@
-#include "net/poller.h"
+#include "net/platform/epoll_poller.h"
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -61,11 +61,21 @@ void Poller::set_write_interest(int fd, uint64_t token, bool enabled) {
 
 void Poller::remove_fd(int fd) { change_registration(get_fd(), EPOLL_CTL_DEL, fd, 0, 0); }
 
-std::span<const uint64_t> Poller::wait_for_events(Duration timeout) {
+template <typename Wait>
+std::span<const uint64_t> Poller::collect_tokens(Wait wait) {
   std::array<epoll_event, kMaxEventCount> events;
-  const size_t count = std::max(wait_for_epoll(get_fd(), events, timeout), 0);
+  const size_t count = std::max(wait(events), 0);
   for (size_t index = 0; index < count; ++index) ready_tokens_[index] = events[index].data.u64;
   return {ready_tokens_.data(), count};
+}
+
+std::span<const uint64_t> Poller::wait_for_events(Duration timeout) {
+  return collect_tokens([&](std::span<epoll_event> events) { return wait_for_epoll(get_fd(), events, timeout); });
+}
+
+std::span<const uint64_t> Poller::list_ready_tokens() {
+  return collect_tokens(
+      [&](std::span<epoll_event> events) { return epoll_wait(get_fd(), events.data(), events.size(), 0); });
 }
 
 WakeEvent::WakeEvent() : file_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
@@ -77,13 +87,20 @@ void WakeEvent::clear_event() const {
   eventfd_read(get_fd(), &count);
 }
 
-WakeTimer::WakeTimer()
-    : file_(check_system_call(timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC), "timerfd_create")) {}
+WakeTimer::WakeTimer(const Poller& poller)
+    : poller_(poller),
+      file_(check_system_call(timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC), "timerfd_create")) {}
 
 void WakeTimer::set_timeout(Duration timeout) const {
   // A value of 0 would disarm the timer.
   const itimerspec setting{.it_value = to_timespec(std::max(timeout, Duration{1}))};
-  timerfd_settime(get_fd(), 0, &setting, nullptr);
+  timerfd_settime(file_.get(), 0, &setting, nullptr);
+}
+
+bool WakeTimer::wait_for_expiry(Duration max_timeout) const {
+  std::array<pollfd, 2> entries{{{poller_.get_fd(), POLLIN}, {file_.get(), POLLIN}}};
+  wait_until_ready(entries, max_timeout);
+  return entries[1].revents != 0;
 }
 
 }  // namespace wovenline

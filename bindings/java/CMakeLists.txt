@@ -1,0 +1,20 @@
+# Builds libwovenline_jni against an installed SDK and, except for Android, where Gradle compiles src/, wovenline.jar.
+cmake_minimum_required(VERSION 3.25)
+project(wovenline_java CXX)
+
+if(NOT TARGET wovenline::wovenline)
+  find_package(wovenline REQUIRED)
+endif()
+add_library(wovenline_jni SHARED wovenline_jni.cc)
+target_compile_features(wovenline_jni PRIVATE cxx_std_17)
+target_link_libraries(wovenline_jni PRIVATE wovenline::wovenline)
+
+if(NOT ANDROID)
+  find_package(Java REQUIRED COMPONENTS Development)
+  find_package(JNI REQUIRED COMPONENTS JVM)
+  target_link_libraries(wovenline_jni PRIVATE JNI::JNI)
+  include(UseJava)
+  set(CMAKE_JAVA_COMPILE_FLAGS --release 8 -Xlint:all,-options -Werror)
+  file(GLOB java_sources CONFIGURE_DEPENDS src/com/wovenline/*.java)
+  add_jar(wovenline_jar ${java_sources} OUTPUT_NAME wovenline)
+endif()
