@@ -4,6 +4,7 @@
 
 #include "common/prefetch.h"
 #include "link/link.h"
+#include "relay/packet_rate_budget.h"
 #include "wire/handshake.h"
 #include "wire/packet.h"
 
@@ -36,8 +37,15 @@ class Connection : protected MessageHandler {
     prefetch_object(*this);
   }
 
+  // Loads the other objects that a received packet touches into the cache.
+  virtual void prefetch_owners() const {}
+
   void request_probe();
   const Link& get_link() const { return link_; }
+  virtual bool is_trunk() const { return false; }
+  // Whether the link was active and lossy since the last call.
+  LinkLossCounts take_loss_counts();
+  bool is_local() const { return is_local_; }
 
  protected:
   // Called once, when the peer has proven that it holds the session's keys.
@@ -60,6 +68,8 @@ class Connection : protected MessageHandler {
   Link link_;
   // This relay has told the peer that it is short of CPU.
   bool has_announced_overload_ = false;
+  // The other end is in this worker, so link_ carries nothing and is never polled.
+  bool is_local_ = false;
 
  private:
   void update_overload(Duration socket_backlog) {
@@ -70,12 +80,13 @@ class Connection : protected MessageHandler {
 
   friend class ConnectionTable;
 
-  // Covers the fields of a CallerSession.
-  static constexpr size_t kDerivedFieldsSize = 1344;
+  // Covers the fields that a CallerLink uses for each packet.
+  static constexpr size_t kDerivedFieldsSize = 896;
 
   void handle_message(Bytes message) final;
   void open_connection();
-  Instant get_next_timeout() const { return std::min(maintenance_time_, link_.get_next_timeout()); }
+  Instant get_link_timeout() const { return is_local_ ? kNever : link_.get_next_timeout(); }
+  Instant get_next_timeout() const { return std::min(maintenance_time_, get_link_timeout()); }
 
   const ConnectionId id_;
   bool opened_ = false;
@@ -85,6 +96,10 @@ class Connection : protected MessageHandler {
   // Whether ConnectionTable has it in its list to poll.
   bool marked_ = false;
   // For a closed connection, when it is destroyed.
+  // These three are for take_loss_counts.
+  bool has_been_suspect_ = false;
+  uint64_t taken_delivered_count_ = 0;
+  uint64_t taken_lost_count_ = 0;
   Instant maintenance_time_;
   // In the timers of ConnectionTable.
   uint32_t slot_index_ = 0;

@@ -7,6 +7,7 @@ namespace {
 
 // Enough for every caller of a full relay and its standbys to dial within one round trip.
 constexpr size_t kMaxPendingCount = 32'768;
+const LimitCounter kPendingLimit("pending_handshakes", "handshakes are dropped and must be repeated");
 constexpr Duration kPendingLifetime = 3s;
 // What the relay sends in the first second of a session: the reply, acknowledgements and clock samples.
 constexpr size_t kSetupMessageCount = 12;
@@ -18,7 +19,7 @@ constexpr size_t kMaxPrefetchedConnectionCount = 16;
 }  // namespace
 
 ConnectionTable::ConnectionTable(WorkerContext& worker)
-    : worker_(worker), store_(kStoreCapacity), pending_(kMaxPendingCount, kPendingLifetime) {}
+    : worker_(worker), store_(kStoreCapacity), pending_(kMaxPendingCount, kPendingLifetime, &kPendingLimit) {}
 
 ConnectionId ConnectionTable::allocate_id() {
   while (true) {
@@ -79,11 +80,15 @@ void ConnectionTable::prefetch_connections(std::span<const ReceivedDatagram> dat
       connections.push_back(entry->second.get());
   }
   for (const Connection* connection : connections) connection->prefetch_fields();
-  for (const Connection* connection : connections) connection->link_.prefetch_receive_storage();
+  for (const Connection* connection : connections) {
+    connection->link_.prefetch_receive_storage();
+    connection->prefetch_owners();
+  }
 }
 
 void ConnectionTable::queue_datagram(const NetworkPath& path, ByteVector datagram) {
-  if (queued_datagrams_.size() < kMaxPendingCount) queued_datagrams_.emplace_back(path, std::move(datagram));
+  if (kPendingLimit.check_capacity(queued_datagrams_.size(), kMaxPendingCount))
+    queued_datagrams_.emplace_back(path, std::move(datagram));
 }
 
 void ConnectionTable::receive_data(ConnectionId id, const NetworkPath& source, MutableBytes datagram,
@@ -120,6 +125,13 @@ bool ConnectionTable::pass_datagram(Connection& connection, const NetworkPath& s
   return connection.opened_;
 }
 
+HostSample ConnectionTable::take_host_sample() {
+  HostSample sample;
+  for (Connection* connection : slots_)
+    (connection->is_trunk() ? sample.trunks : sample.callers).add_counts(connection->take_loss_counts());
+  return sample;
+}
+
 Instant ConnectionTable::poll(DatagramSink& sink) {
   pending_.remove_expired(worker_.now);
   while (timers_.get_next_timeout() <= worker_.now) {
@@ -127,6 +139,7 @@ Instant ConnectionTable::poll(DatagramSink& sink) {
     connection.prefetch_fields();
     mark_connection(connection);
   }
+  for (const Connection* connection : marked_) connection->link_.prefetch_repair_storage();
   for (const Connection* connection : marked_) {
     if (connection->link_.get_next_timeout() <= worker_.now) connection->link_.prefetch_send_storage();
   }
@@ -145,11 +158,12 @@ void ConnectionTable::poll_connection(Connection& connection, DatagramSink& sink
   }
   if (!connection.closed_) connection.check_overload();
   connection.update_overload(worker_.socket_backlog);
-  if (connection.link_.get_next_timeout() <= worker_.now) connection.link_.poll(worker_.now, sink);
+  if (connection.get_link_timeout() <= worker_.now) connection.link_.poll(worker_.now, sink);
   if (connection.closed_ && connection.maintenance_time_ <= worker_.now) return erase_connection(connection);
   connection.marked_ = false;
   if (connection.link_.is_suspect() != connection.was_suspect_) {
     connection.was_suspect_ = !connection.was_suspect_;
+    connection.has_been_suspect_ |= connection.was_suspect_;
     if (!connection.closed_) connection.handle_suspicion_change();
   }
   timers_.set_timeout(connection.slot_index_, connection.get_next_timeout());

@@ -33,6 +33,8 @@ class ConnectionTable {
   }
   // Returns the next timeout.
   Instant poll(DatagramSink& sink);
+  // Without receive_rate. Called once per kHostLossInterval.
+  HostSample take_host_sample();
   MessageStore& get_store() { return store_; }
 
  private:

@@ -1,13 +1,11 @@
-// What one worker can afford. When CPU is short it stops copies, sheds video from the top, has audio sent in pairs, and
-// then sheds whole calls, newest first. See docs/cpu.md.
+// What one worker can afford. When its demand exceeds its supply it stops copies, sheds video from the top, has audio
+// sent in pairs, and then sheds whole calls, newest first. See docs/cpu.md.
 #pragma once
-
-#include <optional>
 
 #include "common/random.h"
 #include "common/recovery_budget.h"
-#include "relay/load_meter.h"
-#include "wire/priority.h"
+#include "relay/cpu_demand.h"
+#include "relay/cpu_estimator.h"
 
 namespace wovenline {
 
@@ -17,115 +15,82 @@ class CpuBudget {
   bool record_load(Instant now, const LoadSample& sample);
   // Notices a long queue before the sample ends.
   void record_socket_delay(Instant now, Duration delay) {
+    socket_delay_ = delay;
     if (delay >= kLongQueueDelay) long_queue_time_ = now;
   }
+  // That of PacketRateBudget, which applies on top of the limit for CPU.
+  void set_host_limit(Priority limit) { host_limit_ = limit; }
 
   // Counts a media packet, and returns false if it is shed.
   bool admit_packet(Priority priority, CallId call_id) {
-    const int level = priority * kLevelsPerPriority + (priority < kAllAudioLimit ? get_sublevel(call_id) : 0);
-    if (level >= limit_) return false;
-    ++new_packet_counts_[level];
-    return true;
+    const CpuLevel level = priority * kLevelsPerPriority + (priority < kAllAudioLimit ? get_sublevel(call_id) : 0);
+    const bool is_dropped = level >= service_.limit || (level >= drop_limit_ && socket_delay_ >= min_drop_delay_);
+    demand_.record_packet(level, is_dropped);
+    return !is_dropped && priority < host_limit_;
   }
-  void record_expired_packet() { ++expired_count_; }
+  void record_expired_packet() { demand_.record_expired_packet(); }
+  // For each packet that another worker has read.
+  void record_handoff() { demand_.record_handoff(); }
   bool allows_copies(Instant now) {
-    return limit_ == kLevelCount && samples_.front().queue_delay < kVideoQueueDelay &&
-           recovery.has_budget(now, CpuWork::kCopy);
+    return get_limit() == kNoPriorityLimit && backlog_start_time_ == kNever && recovery.has_budget(now, CpuWork::kCopy);
   }
   // Sets CPU aside for a caller that another relay sheds. The rate of these follows the spare CPU.
-  bool try_invite_caller(Instant now) {
-    return get_load() < kMaxInvitingLoad && !is_overloaded(now) && recovery.try_spend(now, CpuWork::kInvitation);
-  }
+  bool try_invite_caller(Instant now);
 
   // The limit for one call, and the highest for any.
   Priority get_limit(CallId call_id) const {
-    return (limit_ + kLevelsPerPriority - 1 - get_sublevel(call_id)) / kLevelsPerPriority;
+    return (get_level_limit() + kLevelsPerPriority - 1 - get_sublevel(call_id)) / kLevelsPerPriority;
   }
-  Priority get_limit() const { return (limit_ + kLevelsPerPriority - 1) / kLevelsPerPriority; }
-  // Audio alone exceeds the CPU, or did so a moment ago.
-  bool has_audio_shortage() const { return has_audio_shortage_; }
-  // Smoothed over about half a second.
-  double get_measured_load() const { return load_; }
-  double get_load() const { return limit_ < kLevelCount || has_audio_shortage_ ? 1 : load_; }
+  Priority get_limit() const { return (get_level_limit() + kLevelsPerPriority - 1) / kLevelsPerPriority; }
+  // Audio in single packets exceeds the CPU, or did so a moment ago.
+  bool has_audio_shortage() const { return service_.pairs_audio; }
+  bool allows_rank_changes() const { return !service_.pairs_audio && socket_delay_ < kMinBacklogDelay; }
+  // Smoothed over about half a second, or 1 while the service is reduced.
+  double get_load() const { return is_shedding() || host_limit_ < kNoPriorityLimit ? 1 : load_; }
   // Audio is shed or late because of this worker, so its callers should not take silence for a failure.
-  bool is_overloaded(Instant now) const { return has_audio_shortage_ || now - long_queue_time_ < kLongQueueMemory; }
+  bool is_overloaded(Instant now) const { return service_.pairs_audio || now - long_queue_time_ < kLongQueueMemory; }
+  PassPacing get_pacing() const;
+  const CpuEstimate& get_estimate() const { return estimator_.get_estimate(); }
 
   RecoveryBudget recovery;
 
  private:
-  // Calls of one age have only a dozen ranks, so each audio priority is divided by a hash of the call.
-  static constexpr int kLevelsPerPriority = 4;
-  static constexpr int kLevelCount = kNoPriorityLimit * kLevelsPerPriority;
-  static constexpr int kAudioLevelCount = kAllAudioLimit * kLevelsPerPriority;
-  // A stall lengthens the queue in one sample, and an excess of work in each of this many.
-  static constexpr size_t kGrowthSampleCount = 3;
-  // Above this delay in the socket, copies stop, and video is shed unless the queue drains.
-  static constexpr Duration kVideoQueueDelay = 20ms;
-  // Above this one, callers would soon suspect the relay.
+  // Above this delay in the socket, callers would soon suspect the relay.
   static constexpr Duration kLongQueueDelay = 50ms;
   // Until the reports that were delayed have made their round trip.
   static constexpr Duration kLongQueueMemory = 500ms;
-  // Leaves room for callers that are invited and do not show in the load yet.
-  static constexpr double kMaxInvitingLoad = 0.7;
-
-  struct Excess {
-    // Of the carried packets.
-    double share = 0;
-    bool threatens_audio = false;
-  };
 
   static int get_sublevel(CallId call_id) { return (mix_bits(call_id) >> 48) % kLevelsPerPriority; }
-  double count_packets_below(int level) const;
-  std::optional<Excess> measure_excess(Instant now) const;
-  // The cut that keeps a rising queue from making all audio late.
-  double measure_urgent_share(double growth) const;
-  bool is_queue_draining() const;
-  bool has_lost_cpu() const;
-  bool may_be_burst(Instant now) const;
-  // Returns the number of packets admitted in the last sample.
-  uint64_t update_packet_counts();
-  void shed_excess(Instant now, double share, bool may_shed_calls);
-  void restore_flows();
-  void update_shortage(Instant now);
+  CpuLevel get_level_limit() const { return std::min(service_.limit, host_limit_ * kLevelsPerPriority); }
+  bool is_shedding() const { return service_ != CpuService{}; }
+  // Returns true at the end of each period in which the backlog has not drained.
+  bool track_backlog(Instant now, Duration delay);
+  void shed_excess(Instant now, Duration delay);
+  void restore_flows(Instant now);
+  void update_drop_limit(Instant now, Duration delay);
 
-  // Smoothed. cpu_use_ is in cores.
+  CpuEstimator estimator_;
+  CpuDemand demand_;
   double load_ = 0;
-  double cpu_use_ = 0;
-  // Newest first.
-  std::array<LoadSample, kGrowthSampleCount + 1> samples_;
-  // The consecutive samples in which the worker had a queue and no idle time.
-  size_t backlog_sample_count_ = 0;
-  Instant backlog_start_time_;
-  Instant resume_time_ = kDistantPast;
-  // Datagrams per second, without a backlog.
-  double usual_receive_rate_ = 0;
+  // Of the last datagram.
+  Duration socket_delay_{};
   Instant long_queue_time_ = kDistantPast;
+  // The current period of a backlog, and its longest delay. kNever without a backlog.
+  Instant backlog_start_time_ = kNever;
+  Duration max_backlog_delay_{};
 
-  int limit_ = kLevelCount;
-  // The restored part of packet_counts_ that does not show in the load yet.
-  double pending_count_ = 0;
-  // The part that the latest cut has shed, the share that it may reach, when it last deepened, and when it shows in the
-  // queue.
-  double cut_count_ = 0;
-  double max_cut_share_ = 0;
-  Instant cut_time_ = kDistantPast;
-  Instant cut_end_time_ = kDistantPast;
-
-  bool has_audio_shortage_ = false;
-  Instant shortage_start_time_;
-  Instant saturation_time_ = kDistantPast;
+  Priority host_limit_ = kNoPriorityLimit;
+  CpuService service_;
+  // The senders of the last cut have stopped by this time.
+  Instant stop_deadline_ = kDistantPast;
   Instant audio_excess_time_ = kDistantPast;
-  // Packets per second before the shortage.
-  double usual_audio_rate_ = 0;
-
-  // Recent packets by level. The count of a shed level stays as it was, to tell what restoring it will cost.
-  std::array<float, kLevelCount> packet_counts_{};
-  // The time that those counts cover. A throttled worker takes longer samples.
-  double counted_seconds_ = 0;
-  std::array<uint32_t, kLevelCount> new_packet_counts_{};
-  uint64_t expired_count_ = 0;
-  // Smoothed over the backlog.
-  double expired_share_ = 0;
+  // The levels from resuming_level_ on are restored, and their senders have until resume_deadline_ to resume.
+  CpuLevel resuming_level_ = kLevelCount;
+  Instant resume_deadline_ = kDistantPast;
+  // Packets from drop_limit_ on that have waited for min_drop_delay_ are dropped, but their senders continue. That
+  // bounds the queue for the older calls, and ends with it.
+  CpuLevel drop_limit_ = kLevelCount;
+  Duration min_drop_delay_{};
 };
 
 }  // namespace wovenline

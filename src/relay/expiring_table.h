@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "common/limit_counter.h"
 #include "common/units.h"
 
 namespace wovenline {
@@ -12,10 +13,14 @@ namespace wovenline {
 template <typename Key, typename Value>
 class ExpiringTable {
  public:
-  ExpiringTable(size_t capacity, Duration lifetime) : capacity_(capacity), lifetime_(lifetime) {}
+  // limit counts the evictions. A cache, whose evictions harm no call, has none.
+  ExpiringTable(size_t capacity, Duration lifetime, const LimitCounter* limit = nullptr)
+      : capacity_(capacity), lifetime_(lifetime), limit_(limit) {}
 
   void insert_entry(Instant now, const Key& key, Value value) {
-    while (insertions_.size() >= capacity_) remove_oldest();
+    while (insertions_.size() >= capacity_) {
+      if (remove_oldest() && limit_ != nullptr) limit_->record_overflow();
+    }
     insertions_.push_back({key, now + lifetime_});
     entries_.insert_or_assign(key, Entry{std::move(value), now + lifetime_});
   }
@@ -41,15 +46,19 @@ class ExpiringTable {
     Instant expiry_time;
   };
 
-  void remove_oldest() {
+  // Returns false if that insertion was outdated.
+  bool remove_oldest() {
     const Insertion& oldest = insertions_.front();
     const auto entry = entries_.find(oldest.key);
-    if (entry != entries_.end() && entry->second.expiry_time == oldest.expiry_time) entries_.erase(entry);
+    const bool is_current = entry != entries_.end() && entry->second.expiry_time == oldest.expiry_time;
+    if (is_current) entries_.erase(entry);
     insertions_.pop_front();
+    return is_current;
   }
 
   size_t capacity_;
   Duration lifetime_;
+  const LimitCounter* limit_;
   absl::flat_hash_map<Key, Entry> entries_;
   std::deque<Insertion> insertions_;
 };

@@ -27,10 +27,13 @@ class FlowRank {
   // Called about once a second. A flow that gained rank while it is shed would pass under the limit.
   void update_rank(Instant now) {
     const double age_ratio = to_seconds(now - served_since_) / to_seconds(kMinEstablishedAge);
+    // One rank can hold many calls. Half of the first shed rank moves up, so that the link can restore the other half.
+    if (audio_rank_ == limit_ && limit_ + 1 < kFirstNewFlowRank && std::exchange(may_yield_rank_, false)) ++audio_rank_;
     if (age_ratio < 1 || now - shed_time_ < kMinServedTime) return;
     const double age_rank = (kFirstNewFlowRank - kRanksPerAge) / std::sqrt(std::sqrt(age_ratio));
     previous_rank_ = std::exchange(audio_rank_, static_cast<int>(age_rank) + get_rank_offset());
     update_time_ = now;
+    may_yield_rank_ = (hash_ >> 32 & 1) != 0;
   }
 
   // limit is that of the flow's route. A new one was chosen for the ranks of a moment ago, which therefore apply.
@@ -38,6 +41,7 @@ class FlowRank {
     if (limit < std::min(std::exchange(limit_, limit), kOriginalAudioLimit) && now - update_time_ < kLimitDelay) {
       audio_rank_ = previous_rank_;
     }
+
     if (audio_rank_ >= limit) record_shedding(now);
   }
 
@@ -66,6 +70,7 @@ class FlowRank {
   Priority limit_ = kNoPriorityLimit;
   uint8_t audio_rank_;
   uint8_t previous_rank_;
+  bool may_yield_rank_ = false;
 };
 
 }  // namespace wovenline

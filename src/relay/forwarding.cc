@@ -15,7 +15,7 @@ bool is_same_region(const ForwardingView& view, RelayId first, RelayId second) {
 }
 
 bool may_duplicate(const PacketHeader& header, const ForwardingView& view) {
-  return view.allows_duplicates && !header.is_duplicate && !is_video(header.stream);
+  return view.allows_duplicates && !header.is_duplicate && !is_video(header.stream) && header.stream != Stream::kData;
 }
 
 // sends holds the original.
@@ -133,8 +133,11 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
   const RelayId suspect_egress = state.suspicion.egress;
   if (!may_duplicate(header, view)) return sends;
   std::optional<PacketSend> duplicate;
-  // A protection route survives the egress as well as a fault of the path, so it comes first.
-  if (header.stream == Stream::kAudio && !state.is_from_standby) {
+  // The caller asks for a duplicate to its second target.
+  if (header.has_duplicate && standby != kNoRelay)
+    duplicate = reroute_packet(make_send({path.route.front()}, {}).header, standby, kNoRelay, view);
+  // A protection route survives the egress as well as a fault of the path, so it comes next.
+  if (!duplicate && header.stream == Stream::kAudio && !state.is_from_standby) {
     if (auto protection = view.paths.find_protection_route(view.now, path, header.alternates, state.time_left)) {
       Route& route = protection->route;
       // The standby would not notice an egress that acknowledges packets and discards them.

@@ -5,8 +5,8 @@
 
 #include <map>
 
-#include "link/rate/region_pair_controller.h"
-#include "relay/trunk_connection.h"
+#include "link/rate/trunk/region_pair_controller.h"
+#include "relay/lane_types.h"
 #include "wire/relay_contact.h"
 
 namespace wovenline {
@@ -15,7 +15,15 @@ struct LaneReportMessage {
   LaneKey lane;
   TrunkReport report;
 
-  auto tie_fields() { return std::tie(lane, report); }
+  auto tie_fields() { return std::tuple(field<1>(lane), field<2>(report)); }
+};
+
+struct TrunkLanes {
+  RelayId neighbour = kNoRelay;
+  LaneMask lanes = 0;
+
+  bool operator==(const TrunkLanes&) const = default;
+  auto tie_fields() { return std::tuple(field<1>(neighbour), field<2>(lanes)); }
 };
 
 // For the receiver's lanes to the region of far_relay.
@@ -23,13 +31,15 @@ struct AllocationMessage {
   RelayId far_relay = kNoRelay;
   TrunkAllocation allocation;
   // These lanes do not cross the bottleneck.
-  InlineVector<LaneKey, 64> exempt_lanes;
+  std::vector<TrunkLanes> exempt_lanes;
 
   bool operator==(const AllocationMessage&) const = default;
-  auto tie_fields() { return std::tie(far_relay, allocation, exempt_lanes); }
+  auto tie_fields() { return std::tuple(field<1>(far_relay), field<2>(allocation), field<3>(exempt_lanes)); }
 
   TrunkAllocation get_allocation(LaneKey lane) const {
-    return exempt_lanes.contains(lane) ? TrunkAllocation{.requests_reports = true} : allocation;
+    const auto trunk = std::ranges::find(exempt_lanes, lane.neighbour, &TrunkLanes::neighbour);
+    const bool is_exempt = trunk != exempt_lanes.end() && (trunk->lanes & get_lane_bit(lane.lane_index)) != 0;
+    return is_exempt ? TrunkAllocation{.requests_reports = true} : allocation;
   }
 };
 
@@ -47,7 +57,7 @@ class RegionPairExchange {
       : self_(self.id), own_region_(self.region), output_(output) {}
 
   // The other relays of this region to which a usable trunk leads.
-  void set_peers(std::vector<RelayId> peers) { peers_ = std::move(peers); }
+  void set_peers(std::vector<RelayId> peers);
   // far_region is that of the lane's neighbour, in both.
   void submit_report(const std::string& far_region, const LaneReportMessage& message);
   void receive_report(Instant now, const std::string& far_region, RelayId sender, const LaneReportMessage& message);
@@ -68,7 +78,7 @@ class RegionPairExchange {
   RelayId self_;
   std::string own_region_;
   RegionPairOutput& output_;
-  std::vector<RelayId> peers_;
+  std::vector<RelayId> controller_hosts_{self_};
   std::map<std::string, FarRegion> regions_;
   Instant timeout_ = kNever;
 };

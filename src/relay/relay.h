@@ -11,37 +11,45 @@
 
 namespace wovenline {
 
-// Each worker index belongs to one thread at a time. Methods without a worker_index may be called from any thread.
+// A relay has config.worker_count workers and one coordinator. Each of those belongs to one thread at a time. Methods
+// that name none of them may be called from any thread.
 class Relay {
  public:
-  // wake_worker asks the driver to poll that worker soon; it is called from any thread. entropy outlives the relay.
+  // wake_thread asks the driver to poll that worker soon, or the coordinator if the index is config.worker_count. It is
+  // called from any thread. entropy outlives the relay.
   Relay(const RelayConfig& config, Instant now, MeshTime wall_time, EntropySource& entropy,
-        std::function<void(size_t worker_index)> wake_worker);
+        std::function<void(size_t thread_index)> wake_thread);
   ~Relay();
 
   // Any worker accepts any datagram, but one for another worker is copied (see kSteeringByteOffset).
   // The driver calls poll after each batch of datagrams. socket_delay is the time since the kernel received it.
   void receive_datagram(size_t worker_index, Instant now, const NetworkPath& source, MutableBytes datagram,
                         Duration socket_delay = {});
+  // The worker that will answer a caller's datagram, for a driver whose connections belong to one worker each. It
+  // places the call of an authentic hello. Returns nullopt for anything but that and data.
+  std::optional<size_t> select_worker(Instant now, Bytes datagram);
   // Optional: call before each batch of datagrams, so that their cache misses overlap.
   void prefetch_connections(size_t worker_index, std::span<const ReceivedDatagram> datagrams) const;
   // Runs the timers, sends what is due, and returns the worker's next timeout.
   Instant poll(size_t worker_index, Instant now, DatagramSink& sink);
-  // Takes each sample of the worker's LoadMeter. Returns the smoothed load, which is 1 while the worker sheds.
-  double record_load(size_t worker_index, const LoadSample& sample);
+  // Returns the coordinator's next timeout.
+  Instant poll_coordinator(Instant now);
+  // Takes each sample of the worker's LoadMeter. The result is for LoadMeter::update_batching.
+  PassPacing record_load(size_t worker_index, const LoadSample& sample);
   const RelayCounters& get_counters(size_t worker_index) const;
 
   // Called at the start and a few times a second. ntp_error_bound is absent unless the kernel reports the wall clock as
   // synchronized.
   void observe_wall_clock(Instant now, MeshTime wall_time, std::optional<Duration> ntp_error_bound);
-  // Passes the value for RelayConfig::saved_clock_state to callback, on a worker's thread. It may be empty.
-  void export_clock_state(std::function<void(ByteVector)> callback);
+  // The value for RelayConfig::saved_clock_state.
+  ByteVector export_clock_state() const;
   void set_keys(const MeshKeys& keys);
   void begin_drain();
   // True once callers and transit traffic have left, or drain_timeout has passed.
   bool is_drained() const;
 
-  // Called once per kLoadReportInterval.
+  bool is_load_report_urgent() const;
+  // Called once per kLoadReportInterval, and earlier if is_load_report_urgent.
   LoadReport build_load_report();
   void apply_control_update(const ControlUpdate& update);
   // For the loss of the leader. The callers of a revoked call then wait briefly for the next one before they end.

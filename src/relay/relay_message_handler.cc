@@ -1,6 +1,6 @@
 #include "relay/relay_message_handler.h"
 
-#include "relay/caller_table.h"
+#include "relay/callers/caller_table.h"
 #include "relay/forwarder.h"
 #include "relay/trunk_connection.h"
 #include "relay/worker_context.h"
@@ -10,12 +10,6 @@ namespace {
 
 // Two callers find each other while any one of these is reachable from both.
 constexpr size_t kRendezvousRelayCount = 3;
-// A waiting caller publishes at least every 4 s, so this covers two losses.
-constexpr Duration kLocationLifetime = 13s;
-// A closed caller publishes only once, and its peer may be offline. With the default idle_timeout_s, the control nodes
-// have released the call within this time, which the peer is then told instead.
-constexpr Duration kFinalLocationLifetime = 3min;
-constexpr size_t kMaxLocationCount = 65'536;
 // Below the interval of one path's probes, so an ingress with many paths gets one notice for each round of them.
 constexpr Duration kNoticeInterval = 80ms;
 constexpr size_t kMaxRecentNoticeCount = 16'384;
@@ -26,8 +20,6 @@ RelayMessageHandler::RelayMessageHandler(WorkerContext& worker, CallerTable& cal
     : worker_(worker),
       callers_(callers),
       forwarder_(forwarder),
-      locations_(kMaxLocationCount, kLocationLifetime),
-      final_locations_(kMaxLocationCount, kFinalLocationLifetime),
       recent_notices_(kMaxRecentNoticeCount, kNoticeInterval) {}
 
 void RelayMessageHandler::poll() {
@@ -52,16 +44,27 @@ void RelayMessageHandler::publish_location(CallId call_id, ParticipantIndex part
 }
 
 void RelayMessageHandler::withdraw_stale_close(CallId call_id, ParticipantIndex participant, uint32_t instance_id) {
-  const LocationRequest* close = final_locations_.find_entry({call_id, participant});
-  if (close == nullptr || close->closed_instance_id.value_or(instance_id) == instance_id) return;
-  // This is newer than the close alone, and a caller ignores a location without relays.
-  publish_location(call_id, participant, {{.time = close->location.time + 1us}});
+  if (worker_.shared.locations.find_closed_instance(call_id, participant).value_or(instance_id) == instance_id) return;
+  // This follows the close but no location of that instance, and a caller ignores a location without relays.
+  publish_location(call_id, participant, {{.instance_id = instance_id}});
 }
 
 void RelayMessageHandler::receive_packet(const Packet& packet) {
+  if (has_unknown_type<RelayMessage>(packet.body)) return;
   const std::optional<RelayMessage> message = decode_message<RelayMessage>(packet.body);
   if (!message) return worker_.increment_counter(RelayCounter::kMalformedMessages);
+  if (const size_t index = select_worker(packet.header, *message); index != worker_.index)
+    return worker_.hand_off_packet(index, packet);
   std::visit([&](const auto& alternative) { handle_message(packet.header, alternative); }, *message);
+}
+
+size_t RelayMessageHandler::select_worker(const PacketHeader& header, const RelayMessage& message) const {
+  const SharedState& shared = worker_.shared;
+  if (std::holds_alternative<LocationRequest>(message)) return worker_.index;
+  if (std::holds_alternative<LocationReply>(message)) return shared.calls.find_worker(header.call_id);
+  // The worker that probes. At the egress, the one of that index has most of the same calls.
+  const size_t index = shared.get_steered_worker(get_steering_byte(header.call_id));
+  return std::holds_alternative<ProbeRequest>(message) && shared.loads.is_stalled(index) ? worker_.index : index;
 }
 
 bool RelayMessageHandler::pass_probe(Packet& packet, const TrunkConnection* next_lane, MessageBuffer& buffer) {
@@ -73,8 +76,10 @@ bool RelayMessageHandler::pass_probe(Packet& packet, const TrunkConnection* next
     return false;
   }
   send_notice(packet.header, *next_lane);
-  request->priority_limit =
-      std::min({request->priority_limit, next_lane->get_link().get_priority_limit(), worker_.cpu.get_limit()});
+  // At the ingress, each worker sheds only its own calls.
+  const Priority cpu_limit =
+      std::max(worker_.cpu.get_limit(), packet.header.hop_index == 0 ? kAllAudioLimit : Priority{});
+  request->priority_limit = std::min({request->priority_limit, next_lane->get_link().get_priority_limit(), cpu_limit});
   packet.body = encode_message(*message, buffer);
   return true;
 }
@@ -93,19 +98,9 @@ void RelayMessageHandler::handle_message(const PacketHeader& /*header*/, const P
 }
 
 void RelayMessageHandler::handle_message(const PacketHeader& header, const LocationRequest& request) {
-  locations_.remove_expired(worker_.now);
-  final_locations_.remove_expired(worker_.now);
-  const ParticipantKey key{header.call_id, header.sender};
-  const CallerLocation& location = request.location;
-  const CallerLocation* stored = find_location(key);
-  // Each of the caller's relays publishes its close, and a repeated insertion would use up capacity.
-  if (stored == nullptr || stored->time < location.time || (stored->time == location.time && !stored->closed_epoch)) {
-    (location.closed_epoch ? locations_ : final_locations_).erase_entry(key);
-    (location.closed_epoch ? final_locations_ : locations_).insert_entry(worker_.now, key, request);
-  }
-  if (const CallerLocation* peer = find_location({header.call_id, header.sender ^ 1})) {
-    send_reply(header, LocationReply{*peer});
-  }
+  const std::optional<CallerLocation> peer_location =
+      worker_.shared.locations.exchange_locations(worker_.now, header.call_id, header.sender, request.location);
+  if (peer_location) send_reply(header, LocationReply{*peer_location});
 }
 
 void RelayMessageHandler::handle_message(const PacketHeader& header, const LocationReply& reply) {
@@ -116,12 +111,6 @@ void RelayMessageHandler::handle_message(const PacketHeader& header, const Locat
 
 void RelayMessageHandler::handle_message(const PacketHeader& header, const BottleneckNotice& notice) {
   worker_.paths.record_bottleneck(worker_.now, header.route.front(), notice.next_hop, notice.load);
-}
-
-const CallerLocation* RelayMessageHandler::find_location(const ParticipantKey& key) {
-  const LocationRequest* request = locations_.find_entry(key);
-  if (request == nullptr) request = final_locations_.find_entry(key);
-  return request == nullptr ? nullptr : &request->location;
 }
 
 void RelayMessageHandler::send_notice(const PacketHeader& probe_header, const TrunkConnection& next_lane) {

@@ -29,22 +29,20 @@ class RelayMessageHandler {
     return relay < probe_times_.size() ? probe_times_[relay] : kDistantPast;
   }
 
-  // Handles a packet of Stream::kRelay at the end of its route.
+  // Handles a packet of Stream::kRelay at the end of its route, or hands it to the worker that it is for.
   void receive_packet(const Packet& packet);
   // Called before such a packet is sent on next_lane, which is null if the hop has failed. It updates a probe, using
   // buffer for the new body. Returns false if the packet is a probe that ends here.
   bool pass_probe(Packet& packet, const TrunkConnection* next_lane, MessageBuffer& buffer);
 
  private:
-  using ParticipantKey = std::pair<CallId, ParticipantIndex>;
-
+  size_t select_worker(const PacketHeader& header, const RelayMessage& message) const;
   void handle_message(const PacketHeader& header, const ProbeRequest& request);
   void handle_message(const PacketHeader& header, const ProbeReply& reply);
   void handle_message(const PacketHeader& header, const LocationRequest& request);
   void handle_message(const PacketHeader& header, const LocationReply& reply);
   void handle_message(const PacketHeader& header, const BottleneckNotice& notice);
 
-  const CallerLocation* find_location(const ParticipantKey& key);
   void send_notice(const PacketHeader& probe_header, const TrunkConnection& next_lane);
   void send_message(const Route& route, CallId call_id, ParticipantIndex sender, const RelayMessage& message);
   void send_reply(const PacketHeader& request_header, const RelayMessage& message);
@@ -52,9 +50,6 @@ class RelayMessageHandler {
   WorkerContext& worker_;
   CallerTable& callers_;
   Forwarder& forwarder_;
-  ExpiringTable<ParticipantKey, LocationRequest> locations_;
-  // Of callers that have closed the call. No key is in both tables.
-  ExpiringTable<ParticipantKey, LocationRequest> final_locations_;
   // By ingress, its worker and next hop.
   ExpiringTable<std::tuple<RelayId, CallId, RelayId>, bool> recent_notices_;
   std::vector<Instant> probe_times_;

@@ -6,7 +6,9 @@
 #include <string_view>
 #include <vector>
 
+#include "common/cpu_work.h"
 #include "relay/sent_bytes.h"
+#include "wire/clock_condition.h"
 #include "wire/load_report.h"
 
 namespace wovenline {
@@ -20,6 +22,8 @@ enum class RelayCounter : uint8_t {
   kUnknownConnectionDatagrams,
   kMalformedMessages,
   kRejectedHandshakes,
+  kAnsweredRegionProbes,
+  kRefusedRegionProbes,
   kIngressPackets,
   kTransitPackets,
   kEgressPackets,
@@ -30,8 +34,13 @@ enum class RelayCounter : uint8_t {
   kUnroutablePackets,
   kUndeliverablePackets,
   kMailboxOverflows,
+  kLaneMoves,
   kHandshakes,
   kSearchedLinks,
+  kTurnAllocations,
+  kTurnRefusedRequests,
+  kTurnRateLimitedRequests,
+  kTurnUnpermittedPackets,
 };
 
 inline constexpr auto kRelayCounterNames = std::to_array<std::string_view>({
@@ -43,6 +52,8 @@ inline constexpr auto kRelayCounterNames = std::to_array<std::string_view>({
     "unknown_connection_datagrams",
     "malformed_messages",
     "rejected_handshakes",
+    "answered_region_probes",
+    "refused_region_probes",
     "ingress_packets",
     "transit_packets",
     "egress_packets",
@@ -53,11 +64,44 @@ inline constexpr auto kRelayCounterNames = std::to_array<std::string_view>({
     "unroutable_packets",
     "undeliverable_packets",
     "mailbox_overflows",
+    "lane_moves",
     "handshakes",
     "searched_links",
+    "turn_allocations",
+    "turn_refused_requests",
+    "turn_rate_limited_requests",
+    "turn_unpermitted_packets",
 });
 
 using RelayCounters = std::array<uint64_t, kRelayCounterNames.size()>;
+
+// The cost of the work that counters show.
+inline CpuTime sum_forwarding_work(const RelayCounters& counters) {
+  const auto get_count = [&](RelayCounter counter) { return counters[static_cast<size_t>(counter)]; };
+  return get_cpu_cost(CpuWork::kForwardedPacket) *
+         (get_count(RelayCounter::kIngressPackets) + get_count(RelayCounter::kTransitPackets) +
+          get_count(RelayCounter::kEgressPackets));
+}
+
+inline CpuTime sum_recovery_work(const RelayCounters& counters) {
+  const auto get_count = [&](RelayCounter counter) { return counters[static_cast<size_t>(counter)]; };
+  return get_cpu_cost(CpuWork::kDetour) * get_count(RelayCounter::kDetouredPackets) +
+         get_cpu_cost(CpuWork::kSearchedLink) * get_count(RelayCounter::kSearchedLinks) +
+         get_cpu_cost(CpuWork::kHandshake) * get_count(RelayCounter::kHandshakes);
+}
+
+// Of one worker. supply_cores is 0 if the driver takes no samples.
+struct CpuEstimate {
+  // With every flow carried, at full batching.
+  double demand_cores = 0;
+  double supply_cores = 0;
+  // See LoadSample.
+  double allowed_cores = 1;
+  // The CPU time on this host per unit of cpu_work.h.
+  double cost_factor = 1;
+
+  double get_utilization() const { return supply_cores > 0 ? demand_cores / supply_cores : 0; }
+};
 
 struct RelayStatus {
   bool ready = false;
@@ -65,11 +109,14 @@ struct RelayStatus {
   uint32_t primary_caller_count = 0;
   uint32_t standby_caller_count = 0;
   uint32_t degraded_caller_count = 0;
-  // The width of the mesh time interval; kMaxProvenWidth without a proof.
+  // See HostClockSnapshot for both.
   Duration clock_uncertainty{};
+  ClockCondition clock_condition = ClockCondition::kHealthy;
   RelayCounters counters{};
   // The lowest limit that a worker has set for lack of CPU.
   Priority cpu_limit = kNoPriorityLimit;
+  // By worker.
+  std::vector<CpuEstimate> cpu_estimates;
   // Since start: packets that this relay's callers expected, and those that they received on time.
   std::array<uint64_t, kLayerCount> expected_packets{};
   std::array<uint64_t, kLayerCount> on_time_packets{};
@@ -102,6 +149,10 @@ struct CallerDetails {
   double downlink_loss_fraction = 0;
   ReceptionCounts quality;
   Duration silence_duration{};
+  // See CallerHeartbeat.
+  bool reaches_peer = false;
+  // Packets were recently policed, and not just after a change of the rates.
+  bool exceeds_ticket = false;
 };
 
 }  // namespace wovenline

@@ -8,6 +8,10 @@ namespace {
 
 // A record has at most 400 bytes, so those of one report take less than half of kMaxLoadReportSize.
 constexpr uint64_t kRecordsPerSlice = 128;
+// The rest of the log is reserved for session records.
+constexpr size_t kMaxRecordCountForStatusChanges = kMaxPendingRecordCount / 4;
+
+const LimitCounter kStatusChangeLimit("pending_status_changes", "the event stream has a gap");
 
 }  // namespace
 
@@ -16,6 +20,14 @@ void ReportLog::add_report(Instant now, LoadReport report) {
   for (CallQuality& record : std::exchange(report.ended_calls, {})) {
     record.record_id = report.incarnation + first_record_ + records_.size();
     if (!nodes_.empty()) records_.emplace_back(now, std::move(record));
+  }
+  for (CallerStatusChange& change : std::exchange(report.status_changes, {})) {
+    change.record_id = report.incarnation + first_record_ + records_.size();
+    if (!kStatusChangeLimit.check_capacity(records_.size(), kMaxRecordCountForStatusChanges)) {
+      ++lost_status_change_count_;
+    } else if (!nodes_.empty()) {
+      records_.emplace_back(now, change);
+    }
   }
   while (records_.size() > kMaxPendingRecordCount || (!records_.empty() && now - records_[0].first > kRecordLifetime))
     drop_first_record();
@@ -26,6 +38,7 @@ LoadReport ReportLog::build_report(Instant now, size_t node_index) {
   Node& node = nodes_[node_index];
   LoadReport report = newest_report_;
   report.send_time = now;
+  report.lost_status_change_count = lost_status_change_count_;
   const uint64_t pending_count = std::min(slice_end_ - node.next_slice, kCallSliceCount);
   // The oldest go first, so that repeated outages cannot hide the same slices each time.
   report.slice_count = std::min(pending_count, node.slice_limit);
@@ -39,7 +52,11 @@ LoadReport ReportLog::build_report(Instant now, size_t node_index) {
       std::min(first_record_ + records_.size(), node.sent_record_start + node.slice_limit * kRecordsPerSlice);
   for (uint64_t number = node.sent_record_start; number < node.sent_record_end; ++number) {
     const auto& [time, record] = records_[number - first_record_];
-    report.ended_calls.emplace_back(record).session.age_ms += (now - time) / 1ms;
+    if (const auto* quality = std::get_if<CallQuality>(&record)) {
+      report.ended_calls.emplace_back(*quality).session.age_ms += (now - time) / 1ms;
+    } else {
+      report.status_changes.emplace_back(std::get<CallerStatusChange>(record)).age_ms = (now - time) / 1ms;
+    }
   }
   return report;
 }
@@ -72,7 +89,11 @@ uint64_t ReportLog::find_next_record(const Node& node) const {
 }
 
 void ReportLog::drop_first_record() {
-  if (std::ranges::max(nodes_, {}, &Node::next_record).next_record <= first_record_) ++lost_record_count_;
+  if (std::ranges::max(nodes_, {}, &Node::next_record).next_record <= first_record_) {
+    const bool is_session = std::holds_alternative<CallQuality>(records_.front().second);
+    ++(is_session ? lost_record_count_ : lost_status_change_count_);
+    (is_session ? kPendingRecordLimit : kStatusChangeLimit).record_overflow();
+  }
   records_.pop_front();
   ++first_record_;
 }

@@ -2,13 +2,16 @@
 #pragma once
 
 #include <deque>
+#include <variant>
 
+#include "common/limit_counter.h"
 #include "wire/load_report.h"
 
 namespace wovenline {
 
 // Ten times the sessions that end when a full relay drains. Each takes about 200 bytes.
 inline constexpr size_t kMaxPendingRecordCount = 131'072;
+inline const LimitCounter kPendingRecordLimit("pending_session_records", "sessions are missing from call records");
 
 enum class ReportResult : uint8_t { kFailed, kAccepted, kAcceptedByLeader };
 
@@ -20,7 +23,7 @@ class ReportLog {
 
   // Takes each result of Relay::build_load_report.
   void add_report(Instant now, LoadReport report);
-  // The newest report, with the slices and session records that the node lacks. record_result follows.
+  // The newest report, with the slices, session records and status changes that the node lacks. record_result follows.
   LoadReport build_report(Instant now, size_t node_index);
   void record_result(size_t node_index, ReportResult result);
 
@@ -53,11 +56,12 @@ class ReportLog {
   // The active calls of the last reports, by number modulo the size.
   std::array<std::vector<ActiveCall>, kCallSliceCount> slices_;
   uint64_t slice_end_ = 0;
-  std::deque<std::pair<Instant, CallQuality>> records_;
+  std::deque<std::pair<Instant, std::variant<CallQuality, CallerStatusChange>>> records_;
   uint64_t first_record_ = 0;
   // A leader that is cut from this relay misses records until another node starts to forward them.
   uint64_t leader_next_record_ = 0;
   uint64_t lost_record_count_ = 0;
+  uint64_t lost_status_change_count_ = 0;
 };
 
 }  // namespace wovenline

@@ -11,6 +11,13 @@ namespace {
 constexpr Duration kFirstHelloInterval = 100ms;
 constexpr Duration kMaxHelloInterval = 1s;
 
+void keep_family(RelayContact& contact, bool is_ipv4) {
+  const auto addresses = contact.addresses;
+  for (const SocketAddress& address : addresses) {
+    if (address.ip.is_ipv4() != is_ipv4) contact.addresses.remove_element(address);
+  }
+}
+
 }  // namespace
 
 void TrunkTable::dial_lane(LaneKey key, const RelayContact& contact) {
@@ -22,16 +29,26 @@ void TrunkTable::dial_lane(LaneKey key, const RelayContact& contact) {
   } else if (!std::exchange(dial.is_address_probe, false)) {
     return;
   }
+  dial.port_index = 0;
   dial.interval = kFirstHelloInterval;
   dial.next_hello_time = next_hello_time_ = worker_.now;
 }
 
 void TrunkTable::probe_other_addresses(const TrunkConnection& lane, RelayContact contact) {
-  const LaneKey key = lane.get_session().key;
+  keep_family(contact, !lane.get_link().get_path().remote.ip.is_ipv4());
+  send_probe(lane.get_session().key, contact, 0);
+}
+
+void TrunkTable::probe_source_port(const TrunkConnection& lane, RelayContact contact, uint8_t port_index) {
+  keep_family(contact, lane.get_link().get_path().remote.ip.is_ipv4());
+  send_probe(lane.get_session().key, contact, port_index);
+}
+
+void TrunkTable::send_probe(LaneKey key, const RelayContact& contact, uint8_t port_index) {
   if (const auto entry = dials_.find(key); entry != dials_.end() && !entry->second.is_address_probe) return;
-  contact.addresses.remove_element(lane.get_link().get_path().remote);
   dial_lane(key, contact);
   dials_[key].is_address_probe = true;
+  dials_[key].port_index = port_index;
 }
 
 void TrunkTable::cancel_dial(LaneKey key) { dials_.erase(key); }
@@ -54,14 +71,16 @@ void TrunkTable::send_hello(LaneKey key, Dial& dial) {
     const TrunkCredential credential{mesh_key.id, config.self.id, key.lane_index,
                                      worker_.shared.lanes.get_max_lane_count()};
     dial.initiator.emplace(
-        HandshakeInitiator::Parameters{DatagramType::kTrunkHello, key.lane_index, key.neighbour, dial.local_id,
-                                       mesh_key.secret, encode_trunk_credential(credential)},
+        HandshakeInitiator::Parameters{
+            DatagramType::kTrunkHello, worker_.shared.lanes.get_steering_byte(key.neighbour, key.lane_index),
+            key.neighbour, dial.local_id, mesh_key.secret, encode_trunk_credential(credential)},
         worker_.shared.entropy);
   }
   for (const SocketAddress& address : dial.contact.addresses) {
     if ((address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6) &&
         worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kHello)) {
-      parts_.connections.queue_datagram({address}, dial.initiator->build_hello(worker_.now));
+      parts_.connections.queue_datagram({.remote = address, .port_index = dial.port_index},
+                                        dial.initiator->build_hello(worker_.now));
     }
   }
   dial.next_hello_time = dial.is_address_probe ? kNever : worker_.align_timeout(worker_.now + dial.interval);
@@ -82,13 +101,17 @@ void TrunkTable::receive_hello(const NetworkPath& source, const Hello& hello) {
                             std::min(credential->lane_count, shared.lanes.get_max_lane_count()),
                             credential->key_id,
                             credential->initiator};
-  const size_t owner_index = shared.lanes.get_lane_worker(session.key.neighbour, session.key.lane_index);
-  if (owner_index != worker_.index) return worker_.hand_off_datagram(owner_index, source, hello.datagram);
+  const NeighbourView& view = get_neighbour(session.key.neighbour);
+  const size_t owner_index = view.lanes.empty()
+                                 ? shared.lanes.get_lane_worker(session.key.neighbour, session.key.lane_index)
+                                 : view.workers[session.key.lane_index];
+  if (owner_index != worker_.index && !shared.loads.is_stalled(owner_index))
+    return worker_.hand_off_datagram(owner_index, source, hello.datagram);
   worker_.hello_limiter.record_answer(worker_.now, hello);
   parts_.connections.accept_connection(
       hello, source, mesh_key->secret,
       [this, session](const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time) {
-        return std::make_unique<TrunkConnection>(worker_, parts_, session, keys, path, round_trip_time);
+        return make_connection(session, keys, path, round_trip_time);
       });
 }
 
@@ -102,21 +125,27 @@ void TrunkTable::receive_reply(ConnectionId id, const NetworkPath& source, Bytes
   const auto* acceptance = std::get_if<Acceptance>(&reply);
   if (acceptance == nullptr) return worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
   if (TrunkConnection* lane = find_lane(entry->first);
-      dial.is_address_probe && (lane == nullptr || !lane->record_address_probe(acceptance->round_trip_time))) {
+      dial.is_address_probe && (lane == nullptr || !lane->record_address_probe(source, acceptance->round_trip_time))) {
     return cancel_dial(entry->first);
   }
   const LaneSession session{entry->first, std::min(acceptance->lane_count, worker_.shared.lanes.get_max_lane_count()),
                             dial.key_id, worker_.shared.config.self.id};
-  parts_.connections.add_connection(std::make_unique<TrunkConnection>(worker_, parts_, session, acceptance->keys,
-                                                                      source, acceptance->round_trip_time));
+  parts_.connections.add_connection(make_connection(session, acceptance->keys, source, acceptance->round_trip_time));
+}
+
+std::unique_ptr<TrunkConnection> TrunkTable::make_connection(LaneSession session, const SessionKeys& keys,
+                                                             const NetworkPath& path, Duration round_trip_time) {
+  session.worker_index = worker_.index;
+  session.open_time = worker_.now;
+  return std::make_unique<TrunkConnection>(worker_, parts_, session, keys, path, round_trip_time);
 }
 
 bool TrunkTable::add_lane(TrunkConnection& connection) {
   const LaneSession& session = connection.get_session();
   cancel_dial(session.key);
   TrunkConnection* previous = find_lane(session.key);
-  if (previous != nullptr && previous->get_session().initiator < session.initiator &&
-      worker_.now - previous->get_open_time() < kSimultaneousDialTime && !previous->get_link().is_suspect()) {
+  if (previous != nullptr && previous->get_session().takes_precedence_over(session) &&
+      !previous->get_link().is_suspect()) {
     connection.close_connection(kControlMessageLifetime);
     return false;
   }
@@ -133,19 +162,33 @@ bool TrunkTable::remove_lane(const TrunkConnection& connection) {
   return find_lane(key) == &connection && lanes_.erase(key.to_integer()) != 0;
 }
 
-void TrunkTable::set_neighbour(RelayId neighbour, const NeighbourView& view) {
-  if (view.lane_count == 0) {
-    neighbours_.erase(neighbour);
-  } else {
-    neighbours_[neighbour] = view;
+void TrunkTable::retire_session(const LaneSession& session) {
+  TrunkConnection* lane = find_lane(session.key);
+  if (lane == nullptr || lane->get_session().open_time != session.open_time) return;
+  lane->close_connection(kControlMessageLifetime);
+  update_usability(session.key.neighbour);
+}
+
+void TrunkTable::set_neighbours(NeighbourViews views) {
+  for (const auto& [neighbour, view] : neighbours_) views.try_emplace(neighbour);
+  for (const auto& [neighbour, view] : views) {
+    if (view == get_neighbour(neighbour)) continue;
+    if (view.lanes.empty()) {
+      neighbours_.erase(neighbour);
+    } else {
+      Neighbour& entry = neighbours_[neighbour] = {view};
+      for (const uint8_t lane_index : view.lanes) {
+        if (view.workers[lane_index] == worker_.index) entry.local_lane_index = lane_index;
+      }
+    }
+    update_usability(neighbour);
   }
-  update_usability(neighbour);
 }
 
 void TrunkTable::update_usability(RelayId neighbour) {
-  const NeighbourView view = get_neighbour(neighbour);
+  const NeighbourView& view = get_neighbour(neighbour);
   bool is_usable = view.usable;
-  for (uint8_t lane_index = 0; lane_index < view.lane_count; ++lane_index) {
+  for (const uint8_t lane_index : view.lanes) {
     const TrunkConnection* lane = find_lane({neighbour, lane_index});
     if (lane != nullptr && lane->get_link().is_suspect()) is_usable = false;
   }

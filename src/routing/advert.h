@@ -77,6 +77,8 @@ struct AdvertHeader {
   uint8_t cpu_level = 0;
   // The relay's interval is wide or missing, so the deadline proof of its new calls costs the return delay too.
   bool lacks_precise_clock = false;
+  // Those of a later release, which are flooded unchanged.
+  ByteVector unknown_fields;
 
   bool operator==(const AdvertHeader&) const = default;
 };

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "common/limit_counter.h"
+
 namespace wovenline {
 namespace {
 
@@ -28,6 +30,8 @@ constexpr size_t kMinWideOutageLinkCount = 5;
 // In levels. It keeps the noise of the load from causing updates.
 constexpr double kCpuLevelHysteresis = 0.4;
 
+const LimitCounter kLinkLimit("advertised_trunks", "further trunks carry no route");
+
 }  // namespace
 
 Advertiser::Advertiser(const RelayContact& self, Instant now, uint64_t seed)
@@ -49,6 +53,7 @@ Urgency Advertiser::record_measurement(Instant now, const LinkMeasurement& measu
     if (!measurement.usable) return Urgency::kNone;
     if (links_.size() >= kMaxAdvertLinkCount) {
       if (std::erase_if(links_, [](const auto& link) { return !link.second.get_state().usable; }) == 0) {
+        kLinkLimit.record_overflow();
         return Urgency::kNone;
       }
       next_full_advert_time_ = now;
@@ -88,8 +93,8 @@ void Advertiser::review_link(Instant now, RelayId neighbour, const LinkQuantizer
 
 void Advertiser::refund_token() { bucket_full_time_ -= kTokenInterval; }
 
-void Advertiser::begin_drain(Instant now) {
-  header_.draining = true;
+void Advertiser::set_draining(Instant now, bool is_draining) {
+  header_.draining = is_draining;
   record_change(now, Urgency::kUrgent);
 }
 

@@ -1,5 +1,7 @@
 #include "routing/bottleneck_table.h"
 
+#include "common/limit_counter.h"
+
 namespace wovenline {
 namespace {
 
@@ -17,6 +19,8 @@ uint64_t make_shared_key(const Directory& directory, RelayId from, RelayId to) {
   return from_region == to_region ? make_trunk_key(from, to) : make_region_pair(from_region, to_region);
 }
 
+const LimitCounter kBottleneckLimit("bottlenecks", "routing ignores the reports of further full links");
+
 }  // namespace
 
 bool BottleneckTable::record_notice(Instant now, const Directory& directory, RelayId from, RelayId to,
@@ -30,7 +34,8 @@ bool BottleneckTable::record_notice(Instant now, const Directory& directory, Rel
   const Bottleneck bottleneck{load.is_shared ? shared_key : trunk_key, load, now};
   bottlenecks_.erase(load.is_shared ? trunk_key : shared_key);
   const auto previous = bottlenecks_.extract(bottleneck.key);
-  if (load.capacity == DataRate() || bottlenecks_.size() >= kMaxBottleneckCount) return false;
+  if (load.capacity == DataRate() || !kBottleneckLimit.check_capacity(bottlenecks_.size(), kMaxBottleneckCount))
+    return false;
   bottlenecks_[bottleneck.key] = bottleneck;
   return bottleneck.is_overloaded_by_audio() && (!previous || !previous.mapped().is_overloaded_by_audio());
 }

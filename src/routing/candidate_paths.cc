@@ -25,7 +25,7 @@ constexpr Duration kBackupProbeInterval = 1s;
 // Above the jitter of a wired path.
 constexpr Duration kMaxNormalOverdueTime = 20ms;
 // Bounds the probes of the backups beyond their routine ones. A failover needs a burst of them, but on a narrow link a
-// lasting failure would fill the link with probes and so sustain itself.
+// lasting failure would fill the link with probes and so sustain itself. The workers of a relay share both rates below.
 constexpr double kExtraProbesPerSecond = 4;
 constexpr double kMaxExtraProbeCount = 24;
 // Bounds the routine probes of all backups that cross a full region pair.
@@ -231,7 +231,7 @@ void CandidatePaths::update_choices(Instant now, TwoPathCopyMode copy_mode) {
   }
 }
 
-bool CandidatePaths::take_probe(Instant now, const CandidatePath& path, bool carries_audio) {
+bool CandidatePaths::take_probe(Instant now, const CandidatePath& path, bool carries_audio, size_t worker_count) {
   const Duration age = now - path.probes.get_last_send_time();
   const bool is_full = path.metrics.crosses_full_region_pair || path.choice.has_long_queue;
   const bool needs_confirmation = path.is_healthy() ? is_failing() || path.get_overdue_time(now) > kMaxNormalOverdueTime
@@ -240,15 +240,17 @@ bool CandidatePaths::take_probe(Instant now, const CandidatePath& path, bool car
   const bool needs_extra_probe = (path.is_healthy() && now - age < last_failure_time_) ||
                                  (needs_confirmation && age >= kActiveProbeInterval && !path.choice.has_long_queue);
   if (carries_audio) return needs_extra_probe || age >= (is_full ? kFullLinkProbeInterval : kActiveProbeInterval);
+  const double share = 1 / static_cast<double>(worker_count);
   if (age >= kBackupProbeInterval &&
-      (!is_full || full_link_probe_bucket_.take_tokens(now, 1, kFullLinkProbesPerSecond, kMaxFullLinkProbeCount))) {
+      (!is_full ||
+       full_link_probe_bucket_.take_tokens(now, 1, kFullLinkProbesPerSecond * share, kMaxFullLinkProbeCount))) {
     return true;
   }
   return needs_extra_probe && (!is_full || is_failing()) &&
-         extra_probe_bucket_.take_tokens(now, 1, kExtraProbesPerSecond, kMaxExtraProbeCount);
+         extra_probe_bucket_.take_tokens(now, 1, kExtraProbesPerSecond * share, kMaxExtraProbeCount);
 }
 
-PathIndexList CandidatePaths::take_due_probes(Instant now, bool has_audio) {
+PathIndexList CandidatePaths::take_due_probes(Instant now, bool has_audio, size_t worker_count) {
   // The path that has waited longest gets the next token.
   InlineVector<std::pair<Instant, PathIndex>, kMaxPathCount> ranking;
   for (const CandidatePath& path : paths_) ranking.push_back({path.probes.get_last_send_time(), ranking.size()});
@@ -256,7 +258,7 @@ PathIndexList CandidatePaths::take_due_probes(Instant now, bool has_audio) {
   PathIndexList due_paths;
   for (const auto& [send_time, index] : ranking) {
     CandidatePath& path = paths_[index];
-    if (!path.metrics.usable || !take_probe(now, path, has_audio && path.slot_count > 0)) continue;
+    if (!path.metrics.usable || !take_probe(now, path, has_audio && path.slot_count > 0, worker_count)) continue;
     path.probes.record_sent_probe(now);
     due_paths.push_back(index);
   }

@@ -96,8 +96,8 @@ class CandidatePaths {
   // Fills in each path's PathChoice.
   void update_choices(Instant now, TwoPathCopyMode copy_mode);
   // Returns the paths to probe now, and records their probes as sent. Without has_audio, the flows have only reports,
-  // as those of a standby do, and every path is probed as a backup.
-  PathIndexList take_due_probes(Instant now, bool has_audio);
+  // as those of a standby do, and every path is probed as a backup. worker_count workers probe the same links.
+  PathIndexList take_due_probes(Instant now, bool has_audio, size_t worker_count);
 
   template <typename Predicate>
   bool has_path(Predicate predicate) const {
@@ -114,7 +114,7 @@ class CandidatePaths {
 
  private:
   void add_path(Instant now, const PathFinder& finder, const Route& route, PathIndexSet& dropped_paths);
-  bool take_probe(Instant now, const CandidatePath& path, bool carries_audio);
+  bool take_probe(Instant now, const CandidatePath& path, bool carries_audio, size_t worker_count);
   PathIndexList choose_copy_paths(const CandidatePath& path) const;
 
   RelayId self_;

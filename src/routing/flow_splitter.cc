@@ -236,6 +236,19 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_evacuation(const CandidateP
   return weights ? std::optional(Move{.weights = *weights}) : std::nullopt;
 }
 
+// A bottleneck never sees the video that ingresses withhold, so its excess may be much larger than it reports. No flow
+// has a reason to stay while a cheaper path has no bottleneck.
+std::optional<FlowSplitter::Move> FlowSplitter::plan_return(Instant now, CandidatePath& path) const {
+  if (path.priority_limit == kNoPriorityLimit) return std::nullopt;
+  const auto weights = choose_targets(kSpreadTolerance, [&](const CandidatePath& target) {
+    return !target.bottleneck && target.metrics.cost < path.metrics.cost &&
+           can_take_offload(now, path, target, /*is_for_audio=*/false);
+  });
+  if (!weights) return std::nullopt;
+  path.offload_time = now;
+  return Move{.weights = *weights, .needs_trial = true};
+}
+
 // Every ingress that crosses the bottleneck computes the same fraction, so together they move the excess.
 std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, CandidatePath& path) const {
   const bool is_for_audio = is_overloaded_by_audio(now, path);
@@ -249,6 +262,10 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, Candid
   if (is_for_audio && path.bottleneck->notice_time < path.choice.failure_time + kReplayNoticeTime &&
       path.bottleneck->get_audio_utilization() < kMaxReplayUtilization) {
     return std::nullopt;
+  }
+
+  if (!is_for_audio && now - path.overload_start >= kOffloadDelay) {
+    if (const std::optional<Move> move = plan_return(now, path)) return move;
   }
 
   const auto get_load = [&](const CandidatePath& other) {

@@ -40,6 +40,7 @@ class FlowSplitter {
   std::optional<PathWeights> choose_targets(float tolerance, const TargetCapacity& get_capacity) const;
 
   std::optional<Move> plan_evacuation(const CandidatePath& path) const;
+  std::optional<Move> plan_return(Instant now, CandidatePath& path) const;
   std::optional<Move> plan_offload(Instant now, CandidatePath& path) const;
   std::optional<Move> plan_queue_offload(Instant now, CandidatePath& path) const;
   std::optional<Move> plan_improvement(Instant now, CandidatePath& path) const;

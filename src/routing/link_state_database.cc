@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/limit_counter.h"
 #include "common/random.h"
 
 namespace wovenline {
@@ -11,11 +12,15 @@ namespace {
 constexpr NodeIndex kSelf = 0;
 // A dead relay keeps its plane and is dialled for this long, which covers a reboot or a partition.
 constexpr Duration kMemberExpiry = 1h;
+// For a relay that the control nodes have removed, so that replaced relays do not fill the database.
+constexpr Duration kRemovedMemberExpiry = 1min;
 
 template <typename Visitor>
 void visit_nodes(const NodeSet& nodes, Visitor visitor) {
   for (size_t node = nodes.find_first(); node != NodeSet::npos; node = nodes.find_next(node)) visitor(node);
 }
+
+const LimitCounter kNodeLimit("routed_relays", "further relays are on no route");
 
 }  // namespace
 
@@ -23,7 +28,7 @@ LinkStateDatabase::LinkStateDatabase(const RelayContact& self) { add_member(kDis
 
 NodeIndex LinkStateDatabase::intern_relay(Instant now, RelayId relay) {
   if (const NodeIndex node = directory_.find_node(relay); node != kNoNode) return node;
-  if (adverts_.size() >= kMaxNodeCount) return kNoNode;
+  if (!kNodeLimit.check_capacity(adverts_.size(), kMaxNodeCount)) return kNoNode;
   if (adverts_.size() >= node_capacity_) {
     node_capacity_ += NodeSet::bits_per_block;
     for (Member& member : members_) {
@@ -54,7 +59,9 @@ void LinkStateDatabase::add_member(Instant now, const RelayContact& contact, boo
 }
 
 void LinkStateDatabase::set_listed_members(Instant now, std::span<const RelayContact> contacts) {
-  for (Member& member : members_) member.is_listed = false;
+  for (Member& member : members_) {
+    if (std::exchange(member.is_listed, false)) member.last_live_time = now - kMemberExpiry + kRemovedMemberExpiry;
+  }
   for (const RelayContact& contact : contacts) {
     add_member(now, contact, false);
     if (const NodeIndex node = directory_.find_node(contact.id); node != kNoNode) members_[node].is_listed = true;
@@ -248,7 +255,8 @@ void LinkStateDatabase::rebuild_directory() {
 }
 
 std::shared_ptr<const Topology> LinkStateDatabase::build_topology(Instant now,
-                                                                  std::shared_ptr<const Advert> local_advert) {
+                                                                  std::shared_ptr<const Advert> local_advert,
+                                                                  std::shared_ptr<const TrafficPolicy> policy) {
   visit_nodes(reachable_, [&](size_t node) { members_[node].last_live_time = now; });
   members_[kSelf].last_live_time = now;
   remove_expired_members(now);
@@ -264,7 +272,7 @@ std::shared_ptr<const Topology> LinkStateDatabase::build_topology(Instant now,
   if (!shared_directory_) rebuild_directory();
   AdvertTable adverts = adverts_;
   adverts[kSelf] = std::move(local_advert);
-  return std::make_shared<const Topology>(shared_directory_, std::move(adverts), reachable_);
+  return std::make_shared<const Topology>(shared_directory_, std::move(adverts), reachable_, std::move(policy));
 }
 
 }  // namespace wovenline

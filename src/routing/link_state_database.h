@@ -33,7 +33,8 @@ class LinkStateDatabase {
 
   // Brings the directory and reachability up to date, expires dead members and returns the new view. local_advert
   // holds the owner's links as measured, which can be ahead of its stored advert.
-  std::shared_ptr<const Topology> build_topology(Instant now, std::shared_ptr<const Advert> local_advert);
+  std::shared_ptr<const Topology> build_topology(Instant now, std::shared_ptr<const Advert> local_advert,
+                                                 std::shared_ptr<const TrafficPolicy> policy = nullptr);
 
   // The owner's children in the shortest-hop tree from origin.
   // Returns false if no stored links lead from origin to the owner.

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "common/limit_counter.h"
 #include "common/random.h"
 
 namespace wovenline {
@@ -18,6 +19,9 @@ constexpr size_t kMaxPeerRegionCount = 64;
 // The expected trunks between two regions of a small mesh, besides those of the planes. They share one link, where each
 // costs 2 kbit/s when calm and ten times that under loss.
 constexpr size_t kMaxRegionPairTrunkCount = 36;
+// The trunks of a controller's host to its region and to kMaxPeerRegionCount others must fit one advert.
+constexpr size_t kMaxRegionSize = 320;
+const LimitCounter kRegionSizeLimit("region_relays", "several controllers compete for the links to another region");
 
 using Region = std::vector<const PlanMember*>;
 
@@ -61,7 +65,22 @@ void append_peers(const PlanMember& self, const Region& own, const Region& other
   }
 }
 
+void append_controller_peers(RelayId relay, const Region& region, std::vector<RelayId>& neighbours) {
+  if (!kRegionSizeLimit.check_capacity(region.size() - 1, kMaxRegionSize)) return;
+  std::vector<RelayId> members;
+  for (const PlanMember* member : region) members.push_back(member->id);
+  std::vector<RelayId> hosts = members;
+  keep_controller_hosts(hosts, 2 * kControllerHostCount);
+  const bool is_host = std::ranges::find(hosts, relay) != hosts.end();
+  std::ranges::remove_copy(is_host ? members : hosts, std::back_inserter(neighbours), relay);
+}
+
 }  // namespace
+
+void keep_controller_hosts(std::vector<RelayId>& relays, size_t count) {
+  std::ranges::sort(relays, {}, [](RelayId relay) { return mix_bits(relay); });
+  relays.resize(std::min(relays.size(), count));
+}
 
 void assign_planes(std::span<PlanMember> members) {
   std::map<std::string_view, std::vector<PlanMember*>> regions;
@@ -98,6 +117,7 @@ std::vector<RelayId> plan_neighbours(std::span<const PlanMember> members, RelayI
   for (const auto& [name, region] : regions) {
     if (name == self->region) {
       append_sample(region, region.size(), kMaxRegionDegree);
+      if (regions.size() > 1) append_controller_peers(relay, region, neighbours);
     } else if (is_pair_sampled(hash_name(name), hash_name(self->region), regions.size(), kMaxPeerRegionCount)) {
       append_peers(*self, own_region, region, neighbours);
       if (members.size() <= kMaxSmallMeshSize)

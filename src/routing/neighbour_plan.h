@@ -16,6 +16,13 @@ inline constexpr size_t kMaxSmallMeshSize = 32;
 // A relay's index within its region. Relays of equal plane in regions of similar size are neighbours.
 using Plane = uint16_t;
 
+// The region-pair controllers of a region run on the first this many of its live relays, in the order of
+// keep_controller_hosts. The plan gives every relay of the region a trunk to twice as many, so that some may fail.
+inline constexpr size_t kControllerHostCount = 8;
+
+// Keeps the count relays with the lowest hash of their ID.
+void keep_controller_hosts(std::vector<RelayId>& relays, size_t count);
+
 struct PlanMember {
   RelayId id = kNoRelay;
   std::string_view region;

@@ -115,6 +115,9 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
     const LinkAdvert* reverse = topology.get_advert(to).find_link(route[hop]);
     metrics.round_trip_ms += links.back().delay_ms + decode_delay_ms((reverse != nullptr ? reverse : link)->delay_code);
     if (hop > 0 && topology.get_advert(from).header.is_saturated) transit_cost += kSaturatedCost;
+    transit_cost += topology.get_policy_costs().get_hop_cost(directory.nodes[from].region, directory.nodes[to].region,
+                                                             directory.find_region(route.front()),
+                                                             directory.find_region(route.back()));
     if (hop > 0) metrics.risk += get_tie_break_cost(route.front(), route.back(), topology.get_advert(from).header);
     metrics.crosses_draining_relay |= hop > 0 && topology.get_advert(from).header.draining;
     metrics.priority_limit = std::min(metrics.priority_limit, link->get_priority_limit());

@@ -1,6 +1,7 @@
 #include "routing/path_finder.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace wovenline {
 
@@ -113,6 +114,8 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
     float cost = start_cost + compute_link_cost(estimate, kMeshBudgetMs - delay_ms - remainder) + scratch.penalty +
                  kCostPerShedRank * static_cast<float>(kNoPriorityLimit - link.get_priority_limit()) + estimate.risk +
                  get_reverse_link_risk(*topology_, label.node, next);
+    cost += topology_->get_policy_costs().get_hop_cost(region, next_region, directory.nodes[0].region,
+                                                       directory.nodes[destination].region);
     if (next != destination)
       cost += get_tie_break_cost(directory.nodes[0].id, directory.nodes[destination].id,
                                  topology_->get_advert(next).header);
@@ -141,14 +144,42 @@ size_t PathFinder::expand_label(uint32_t label_index, NodeIndex destination, con
   return advert.links.size() - dominated_count + dominated_count / kDominatedLinksPerLink;
 }
 
-// A* over (relay, route length), guided by distances between regions. A label that returns to a relay of its own route
-// is longer and dearer than the label that first reached it, so it is discarded and no route has a loop.
+SearchCache::Key PathFinder::make_cache_key(const Route& crossed, RelayId destination,
+                                            const SearchPenalties& penalties) const {
+  SearchCache::Key key{destination, penalties.excluded_next_hop, static_cast<uint32_t>(crossed.size()),
+                       static_cast<uint32_t>(penalties.links.size())};
+  key.insert(key.end(), crossed.begin(), crossed.end());
+  for (const auto& [from, to, link_cost, region_pair_cost, relay_cost] : penalties.links) {
+    key.insert(key.end(), {from, to});
+    for (const float cost : {link_cost, region_pair_cost, relay_cost}) key.push_back(std::bit_cast<uint32_t>(cost));
+  }
+  const auto first_neighbour = key.insert(key.end(), unusable_neighbours_.begin(), unusable_neighbours_.end());
+  std::sort(first_neighbour, key.end());
+  return key;
+}
+
 std::optional<Route> PathFinder::find_route(const Route& crossed, RelayId destination,
                                             const SearchPenalties& penalties) {
   if (!topology_ || !topology_->is_live(destination) || crossed.empty() || crossed.size() >= kMaxRouteLength ||
       crossed.contains(destination)) {
     return std::nullopt;
   }
+  SearchCache::Key key;
+  std::optional<Route> route;
+  if (search_cache_ != nullptr) {
+    key = make_cache_key(crossed, destination, penalties);
+    route = search_cache_->find_route(*topology_, key);
+  }
+  if (!route) {
+    route = search_route(crossed, destination, penalties);
+    if (search_cache_ != nullptr) search_cache_->store_route(*topology_, key, *route);
+  }
+  return route->empty() ? std::nullopt : route;
+}
+
+// A* over (relay, route length), guided by distances between regions. A label that returns to a relay of its own route
+// is longer and dearer than the label that first reached it, so it is discarded and no route has a loop.
+Route PathFinder::search_route(const Route& crossed, RelayId destination, const SearchPenalties& penalties) {
   const Directory& directory = topology_->get_directory();
   const NodeIndex destination_node = directory.find_node(destination);
   prepare_search(crossed, destination, penalties);
@@ -167,7 +198,7 @@ std::optional<Route> PathFinder::find_route(const Route& crossed, RelayId destin
   searched_link_count_ += link_count;
   if (recovery_budget_ != nullptr) recovery_budget_->charge_work(CpuWork::kSearchedLink, link_count);
   budget_full_time_ += kChargePerLink * static_cast<int>(link_count);
-  if (cost_bound_ == kInfiniteCost) return std::nullopt;
+  if (cost_bound_ == kInfiniteCost) return {};
   Route route = crossed;
   for (uint32_t index = bound_label_index_; index != 0; index = labels_[index].parent) {
     route.push_back(directory.nodes[labels_[index].node].id);

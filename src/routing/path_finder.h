@@ -9,6 +9,7 @@
 
 #include "common/recovery_budget.h"
 #include "routing/path_cost.h"
+#include "routing/search_cache.h"
 
 namespace wovenline {
 
@@ -59,6 +60,7 @@ class PathFinder {
   // route starts with this relay.
   PathMetrics evaluate_route(const Route& route) const;
   void set_recovery_budget(RecoveryBudget& budget) { recovery_budget_ = &budget; }
+  void set_search_cache(SearchCache& cache) { search_cache_ = &cache; }
   uint64_t get_searched_link_count() const { return searched_link_count_; }
 
  private:
@@ -76,6 +78,9 @@ class PathFinder {
     float penalty = 0;
   };
 
+  SearchCache::Key make_cache_key(const Route& crossed, RelayId destination, const SearchPenalties& penalties) const;
+  // Returns an empty route if there is none.
+  Route search_route(const Route& crossed, RelayId destination, const SearchPenalties& penalties);
   const std::vector<float>& get_distances(RegionSlot destination);
   void prepare_search(const Route& crossed, RelayId destination, const SearchPenalties& penalties);
   // Returns the work done, in links.
@@ -94,6 +99,7 @@ class PathFinder {
   float cost_bound_ = kInfiniteCost;
   uint32_t bound_label_index_ = 0;
   RecoveryBudget* recovery_budget_ = nullptr;
+  SearchCache* search_cache_ = nullptr;
   uint64_t searched_link_count_ = 0;
   // The state of the token bucket of search work: it is full again at this time.
   Instant budget_full_time_ = kDistantPast;

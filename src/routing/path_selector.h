@@ -7,6 +7,7 @@
 #include "common/random.h"
 #include "routing/bottleneck_table.h"
 #include "routing/detour_cache.h"
+#include "routing/ingress_rates.h"
 
 namespace wovenline {
 
@@ -66,6 +67,13 @@ class PathSelector {
   Instant get_next_timeout() const { return next_tick_time_; }
   // Searches then draw on budget, which outlives the selector.
   void set_recovery_budget(RecoveryBudget& budget) { finder_.set_recovery_budget(budget); }
+  // For a relay with several workers. rates outlives the selector.
+  void share_ingress_rates(IngressRates& rates, size_t worker_index) {
+    ingress_rates_ = &rates;
+    worker_index_ = worker_index;
+  }
+  // Likewise.
+  void share_searches(SearchCache& cache) { finder_.set_search_cache(cache); }
   uint64_t get_searched_link_count() const { return finder_.get_searched_link_count(); }
 
  private:
@@ -79,13 +87,16 @@ class PathSelector {
   Egress* add_egress(Instant now, RelayId relay);
   void remove_idle_egresses(Instant now);
   void invalidate_paths();
-  DataRate estimate_region_rate() const;
+  // Publishes this worker's rate, and returns the sum of all workers.
+  IngressLoad update_relay_load();
   bool is_search_due(Instant now, const Egress& egress, bool is_tick);
   void update_egress(Instant now, Egress& egress, bool is_tick);
 
   PathSelectorConfig config_;
   RelayId self_;
   Random random_;
+  IngressRates* ingress_rates_ = nullptr;
+  size_t worker_index_ = 0;
   PathFinder finder_;
   const PathChoice withheld_choice_{.route = {self_}, .priority_limit = kAllAudioLimit};
   PathChoice copied_choice_;

@@ -84,8 +84,13 @@ void Router::request_path(Instant now, RelayId destination) {
   }
 }
 
-void Router::begin_drain(Instant now) {
-  advertiser_.begin_drain(now);
+void Router::set_policy(Instant now, std::shared_ptr<const TrafficPolicy> policy) {
+  policy_ = std::move(policy);
+  invalidate_topology(now, Urgency::kUrgent);
+}
+
+void Router::set_draining(Instant now, bool is_draining) {
+  advertiser_.set_draining(now, is_draining);
   invalidate_topology(now, Urgency::kUrgent);
 }
 
@@ -115,7 +120,8 @@ void Router::invalidate_topology(Instant now, Urgency urgency) {
 }
 
 void Router::publish_topology(Instant now) {
-  const auto previous = std::exchange(topology_, database_.build_topology(now, advertiser_.build_local_advert()));
+  const auto previous =
+      std::exchange(topology_, database_.build_topology(now, advertiser_.build_local_advert(), policy_));
   const Directory& directory = topology_->get_directory();
   if (!previous || &previous->get_directory() != &directory) neighbour_manager_.notify_members_changed(now);
   advertiser_.set_member_count(directory.nodes.size());

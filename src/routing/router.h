@@ -36,7 +36,8 @@ class Router {
   // Media for destination has no working path, so other relay pairs are worth probing.
   void request_path(Instant now, RelayId destination);
   // Tells the mesh to move transit traffic and callers away from this relay.
-  void begin_drain(Instant now);
+  void set_draining(Instant now, bool is_draining);
+  void set_policy(Instant now, std::shared_ptr<const TrafficPolicy> policy);
   // Called on a change. Other relays prefer routes that do not transit a saturated one.
   void set_cpu_load(Instant now, double load, bool is_saturated) { advertiser_.set_cpu_load(now, load, is_saturated); }
   void set_clock_precise(Instant now, bool is_precise) { advertiser_.set_clock_precise(now, is_precise); }
@@ -79,6 +80,7 @@ class Router {
   std::map<RelayId, DeferredUpdate> deferred_updates_;
   Instant deferred_forward_time_ = kNever;
   std::vector<RelayId> children_;
+  std::shared_ptr<const TrafficPolicy> policy_;
   std::shared_ptr<const Topology> topology_;
   Instant last_topology_time_;
   Instant next_topology_time_;

@@ -1,21 +1,18 @@
 #include "routing/routing_message.h"
 
 #include <algorithm>
+#include <protozero/pbf_writer.hpp>
 
 #include "wire/message_codec.h"
 
 namespace wovenline {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
-constexpr uint8_t kAdvertUpdate = std::variant_size_v<ShortRecord>;
-
-constexpr uint8_t kKindMask = 3;
-constexpr uint8_t kDrainingFlag = 4;
-constexpr uint8_t kSaturatedFlag = 8;
-constexpr int kCpuLevelShift = 4;
-constexpr uint8_t kImpreciseClockFlag = 64;
-constexpr uint8_t kNoPlane = UINT8_MAX;
+// The field numbers of the records. All but an advert are one varint.
+enum RecordNumber : uint32_t { kVersionNotice = 1, kAdvertRequest, kDigestRequest, kPathRequest, kAdvertUpdate };
+constexpr int kRelayIdBitCount = 16;
+// A higher plane is not claimed.
+constexpr Plane kMaxClaimedPlane = 254;
 
 // The low two bits of a link's flags are its flap level.
 constexpr uint8_t kUsableFlag = 4;
@@ -25,8 +22,35 @@ constexpr uint8_t kLimitFlag = 32;
 
 // One more advert of typical size still fits the same datagram.
 constexpr size_t kFullMessageSize = 950;
-constexpr size_t kMaxAdvertSize = 14 + (5 + 2 * kMaxNameSize + 38) + 6 * kMaxAdvertLinkCount;
+constexpr size_t kMaxLinkSize = 6;
+constexpr size_t kMaxUnknownFieldsSize = 384;
+// The header's fields take under 64 bytes, and so does a contact without its names.
+constexpr size_t kMaxAdvertSize = 128 + 2 * kMaxNameSize + kMaxUnknownFieldsSize + kMaxLinkSize * kMaxAdvertLinkCount;
 static_assert(kFullMessageSize + kMaxAdvertSize <= kMaxRoutingMessageSize);
+
+struct AdvertRecord {
+  AdvertHeader header;
+  UpdateKind kind = UpdateKind::kRoutine;
+  // From the base version of a delta to header.version, or 0 in a full advert.
+  uint8_t base_distance = 0;
+  std::optional<RelayContact> contact;
+  ByteVector links;
+
+  bool is_well_formed() const {
+    return header.origin != kNoRelay && header.version != kNoVersion && kind <= UpdateKind::kResponse &&
+           header.unknown_fields.size() <= kMaxUnknownFieldsSize && header.cpu_level < kCpuLevelCount &&
+           header.claimed_plane <= kMaxClaimedPlane &&
+           (base_distance == 0 ? contact && contact->id == header.origin
+                               : header.version - base_distance != kNoVersion);
+  }
+  auto tie_fields() {
+    return std::tuple(field<1>(header.origin), field<2>(header.incarnation), field<3>(header.version),
+                      field<4>(base_distance), field<5>(kind), field<6>(contact), field<7>(links),
+                      field<8>(header.claimed_plane), field<9>(header.draining), field<10>(header.is_saturated),
+                      field<11>(header.cpu_level), field<12>(header.lacks_precise_clock),
+                      UnknownFields{header.unknown_fields});
+  }
+};
 
 void write_link(ByteWriter& writer, const LinkAdvert& link) {
   const bool has_limit = link.limit_code != kNoLimitCode;
@@ -51,85 +75,100 @@ LinkAdvert read_link(ByteReader& reader) {
   return link;
 }
 
-AdvertUpdate read_advert_update(ByteReader& reader) {
-  reader.read<uint8_t>();
-  AdvertUpdate update{.header = {reader.read<RelayId>(), reader.read<uint16_t>(), reader.read<Version>()}};
-  AdvertHeader& header = update.header;
-  const auto base_distance = reader.read<uint8_t>();
-  const auto flags = reader.read<uint8_t>();
-  update.kind = static_cast<UpdateKind>(flags & kKindMask);
-  header.draining = (flags & kDrainingFlag) != 0;
-  header.is_saturated = (flags & kSaturatedFlag) != 0;
-  header.lacks_precise_clock = (flags & kImpreciseClockFlag) != 0;
-  header.cpu_level = (flags >> kCpuLevelShift) % kCpuLevelCount;
-  if (const auto plane = reader.read<uint8_t>(); plane != kNoPlane) header.claimed_plane = plane;
-  if (base_distance == 0) {
-    update.contact = std::make_shared<const RelayContact>(read_contact(reader));
-    if (update.contact->id != header.origin) reader.invalidate();
+std::optional<AdvertUpdate> read_advert_update(protozero::data_view bytes) {
+  std::optional<AdvertRecord> record = decode_message<AdvertRecord>(to_bytes({bytes.data(), bytes.size()}));
+  if (!record) return std::nullopt;
+  AdvertUpdate update{std::move(record->header), record->kind};
+  if (record->base_distance == 0) {
+    update.contact = std::make_shared<const RelayContact>(std::move(*record->contact));
   } else {
-    update.base = header.version - base_distance;
-    if (update.base == kNoVersion) reader.invalidate();
+    update.base = update.header.version - record->base_distance;
   }
-  const size_t link_count = reader.read<uint16_t>();
-  if (header.origin == kNoRelay || header.version == kNoVersion || update.kind > UpdateKind::kResponse ||
-      link_count > kMaxAdvertLinkCount) {
-    reader.invalidate();
-    return update;
-  }
-  update.links.reserve(link_count);
   RelayId previous = kNoRelay;
-  while (update.links.size() < link_count && reader.is_valid()) {
+  for (ByteReader reader(record->links); reader.get_remaining_size() > 0;) {
     const RelayId neighbour = update.links.emplace_back(read_link(reader)).neighbour;
-    if (neighbour <= previous || neighbour == header.origin) reader.invalidate();
+    if (!reader.is_valid() || neighbour <= previous || neighbour == update.header.origin ||
+        update.links.size() > kMaxAdvertLinkCount) {
+      return std::nullopt;
+    }
     previous = neighbour;
   }
   return update;
 }
 
+// Appends the record at reader, unless its type is unknown. Returns false if it is malformed.
+bool read_record(protozero::pbf_reader& reader, std::vector<RoutingRecord>& records) {
+  const uint32_t number = reader.tag();
+  if (number > kAdvertUpdate) {
+    reader.skip();
+    return true;
+  }
+  if (number == kAdvertUpdate) {
+    if (reader.wire_type() != protozero::pbf_wire_type::length_delimited) return false;
+    std::optional<AdvertUpdate> update = read_advert_update(reader.get_view());
+    if (update) records.emplace_back(std::move(*update));
+    return update.has_value();
+  }
+  if (reader.wire_type() != protozero::pbf_wire_type::varint) return false;
+  const uint64_t value = reader.get_uint64();
+  const auto relay = static_cast<RelayId>(value);
+  const auto version = static_cast<Version>(value >> kRelayIdBitCount);
+  if (number == kVersionNotice) records.emplace_back(VersionNotice{relay, version});
+  if (number == kAdvertRequest) records.emplace_back(AdvertRequest{relay, version});
+  if (number == kDigestRequest) records.emplace_back(DigestRequest{value});
+  if (number == kPathRequest) records.emplace_back(PathRequest{relay});
+  return true;
+}
+
+using NumberedValue = std::pair<RecordNumber, uint64_t>;
+
+NumberedValue encode_record(const VersionNotice& notice) {
+  return {kVersionNotice, uint64_t{notice.version} << kRelayIdBitCount | notice.origin};
+}
+NumberedValue encode_record(const AdvertRequest& request) {
+  return {kAdvertRequest, uint64_t{request.base} << kRelayIdBitCount | request.origin};
+}
+NumberedValue encode_record(const DigestRequest& request) { return {kDigestRequest, request.digest}; }
+NumberedValue encode_record(const PathRequest& request) { return {kPathRequest, request.destination}; }
+
 }  // namespace
 
 std::optional<std::vector<RoutingRecord>> parse_routing_message(Bytes message) {
-  ByteReader reader(message);
-  if (message.size() > kMaxRoutingMessageSize || reader.read<uint8_t>() != kFormatVersion) return std::nullopt;
+  if (message.size() > kMaxRoutingMessageSize) return std::nullopt;
   std::vector<RoutingRecord> records;
-  while (reader.get_remaining_size() > 0) {
-    if (ByteReader(reader).read<uint8_t>() == kAdvertUpdate) {
-      records.emplace_back(read_advert_update(reader));
-    } else {
-      codec::read_value(reader, records.emplace_back().emplace<ShortRecord>());
+  try {
+    for (protozero::pbf_reader reader(to_text(message).data(), message.size()); reader.next();) {
+      if (!read_record(reader, records)) return std::nullopt;
     }
+  } catch (const protozero::exception&) {
+    return std::nullopt;
   }
-  if (!reader.is_complete()) return std::nullopt;
   return records;
 }
 
-RoutingMessageWriter::RoutingMessageWriter() { writer_.write<uint8_t>(kFormatVersion); }
-
-bool RoutingMessageWriter::is_full() const { return writer_.get_size() >= kFullMessageSize; }
+bool RoutingMessageWriter::is_full() const { return buffer_.size() >= kFullMessageSize; }
 
 void RoutingMessageWriter::write_advert(const Advert& advert, Version base, UpdateKind kind) {
   const AdvertHeader& header = advert.header;
   const bool is_delta = base != kNoVersion && !is_newer_version(advert.oldest_delta_base, base) &&
                         base != header.version && header.version - base <= UINT8_MAX;
-  const auto is_included = [&](const VersionedLink& link) {
-    return !is_delta || is_newer_version(link.changed_version, base);
-  };
-  writer_.write<uint8_t>(kAdvertUpdate);
-  writer_.write<RelayId>(header.origin);
-  writer_.write<uint16_t>(header.incarnation);
-  writer_.write<Version>(header.version);
-  writer_.write<uint8_t>(is_delta ? header.version - base : 0);
-  writer_.write<uint8_t>(static_cast<uint8_t>(kind) | (header.draining ? kDrainingFlag : 0) |
-                         (header.is_saturated ? kSaturatedFlag : 0) |
-                         (header.lacks_precise_clock ? kImpreciseClockFlag : 0) | header.cpu_level << kCpuLevelShift);
-  writer_.write<uint8_t>(std::min<Plane>(header.claimed_plane.value_or(kNoPlane), kNoPlane));
-  if (!is_delta) write_contact(writer_, *advert.contact);
-  writer_.write<uint16_t>(std::count_if(advert.links.begin(), advert.links.end(), is_included));
+  AdvertRecord record{header, kind, static_cast<uint8_t>(is_delta ? header.version - base : 0)};
+  if (header.claimed_plane > kMaxClaimedPlane) record.header.claimed_plane.reset();
+  if (!is_delta) record.contact = *advert.contact;
+  record.links.resize(kMaxLinkSize * advert.links.size());
+  ByteWriter link_writer(record.links);
   for (const VersionedLink& link : advert.links) {
-    if (is_included(link)) write_link(writer_, link.state);
+    if (!is_delta || is_newer_version(link.changed_version, base)) write_link(link_writer, link.state);
   }
+  record.links.resize(link_writer.get_size());
+  std::array<uint8_t, kMaxAdvertSize> buffer;
+  const std::string_view encoded = to_text(encode_message(record, buffer));
+  protozero::pbf_writer(buffer_).add_bytes(kAdvertUpdate, encoded.data(), encoded.size());
 }
 
-void RoutingMessageWriter::write_record(const ShortRecord& record) { codec::write_value(writer_, record); }
+void RoutingMessageWriter::write_record(const ShortRecord& record) {
+  const auto [number, value] = std::visit([](const auto& alternative) { return encode_record(alternative); }, record);
+  protozero::pbf_writer(buffer_).add_uint64(number, value);
+}
 
 }  // namespace wovenline

@@ -1,8 +1,8 @@
-// The format of the messages between routers: a format version, then any number of records (docs/routing.md).
+// The format of the messages between routers: any number of records, each a numbered field (docs/protocol.md).
 #pragma once
 
-#include <array>
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -34,7 +34,6 @@ struct AdvertUpdate {
 struct VersionNotice {
   RelayId origin = kNoRelay;
   Version version = kNoVersion;
-  auto tie_fields() { return std::tie(origin, version); }
   auto operator<=>(const VersionNotice&) const = default;
 };
 
@@ -42,46 +41,38 @@ struct VersionNotice {
 struct AdvertRequest {
   RelayId origin = kNoRelay;
   Version base = kNoVersion;
-  auto tie_fields() { return std::tie(origin, base); }
   auto operator<=>(const AdvertRequest&) const = default;
 };
 
 // Asks for a VersionNotice of every reachable relay, unless the receiver's digest is the same.
 struct DigestRequest {
   uint64_t digest = 0;
-  auto tie_fields() { return std::tie(digest); }
   auto operator<=>(const DigestRequest&) const = default;
 };
 
 // Asks the receiver to probe new relay pairs towards destination.
 struct PathRequest {
   RelayId destination = kNoRelay;
-  auto tie_fields() { return std::tie(destination); }
   auto operator<=>(const PathRequest&) const = default;
 };
 
 using ShortRecord = std::variant<VersionNotice, AdvertRequest, DigestRequest, PathRequest>;
 using RoutingRecord = std::variant<ShortRecord, AdvertUpdate>;
 
-// Returns nullopt if any part of message is malformed.
+// Skips records of unknown types. Returns nullopt if any part of message is malformed.
 std::optional<std::vector<RoutingRecord>> parse_routing_message(Bytes message);
 
 class RoutingMessageWriter {
  public:
-  RoutingMessageWriter();
-  RoutingMessageWriter(const RoutingMessageWriter&) = delete;
-  RoutingMessageWriter& operator=(const RoutingMessageWriter&) = delete;
-
   // True once the message fills a datagram. Any one record fits a message that is not full.
   bool is_full() const;
   // Writes a delta if advert can express the changes after base, else the full advert.
   void write_advert(const Advert& advert, Version base, UpdateKind kind);
   void write_record(const ShortRecord& record);
-  Bytes get_message() const { return writer_.get_written(); }
+  Bytes get_message() const { return to_bytes(buffer_); }
 
  private:
-  std::array<uint8_t, kMaxRoutingMessageSize> buffer_;
-  ByteWriter writer_{buffer_};
+  std::string buffer_;
 };
 
 }  // namespace wovenline

@@ -13,8 +13,14 @@ constexpr size_t kCandidatesPerOtherRegion = 1;
 
 }  // namespace
 
-Topology::Topology(std::shared_ptr<const Directory> directory, AdvertTable adverts, NodeSet reachable)
-    : directory_(std::move(directory)), adverts_(std::move(adverts)), reachable_(std::move(reachable)) {}
+Topology::Topology(std::shared_ptr<const Directory> directory, AdvertTable adverts, NodeSet reachable,
+                   std::shared_ptr<const TrafficPolicy> policy)
+    : directory_(std::move(directory)),
+      adverts_(std::move(adverts)),
+      reachable_(std::move(reachable)),
+      policy_(std::move(policy)) {
+  if (policy_) policy_costs_ = PolicyCosts(*policy_, *directory_);
+}
 
 const RelayContact* Topology::find_contact(RelayId relay) const {
   const NodeIndex node = directory_->find_node(relay);
@@ -86,11 +92,13 @@ std::vector<RelayContact> Topology::list_attachment_candidates(const std::string
   }
   std::vector<std::tuple<float, uint64_t, NodeIndex>> ranking;
   for (size_t node = 0; node < adverts_.size(); ++node) {
-    if (!adverts_[node]->contact || adverts_[node]->header.draining) continue;
+    const Advert& advert = *adverts_[node];
+    if (!advert.contact || (advert.header.draining && !(policy_ && policy_->drains_relay(*advert.contact)))) continue;
     const DirectoryEntry& entry = directory_->nodes[node];
     // A caller may reach a region that no trunk reaches.
     if (!reachable_[node] && is_region_reachable[entry.region]) continue;
-    ranking.emplace_back(delays[entry.region], combine_hashes(hash, entry.id), node);
+    ranking.emplace_back(advert.header.draining ? kInfiniteCost : delays[entry.region], combine_hashes(hash, entry.id),
+                         node);
   }
   std::sort(ranking.begin(), ranking.end());
 
@@ -101,7 +109,8 @@ std::vector<RelayContact> Topology::list_attachment_candidates(const std::string
   for (size_t rank = 0; rank < ranking.size() && chosen.size() < count; ++rank) {
     const auto [delay, score, node] = ranking[rank];
     const size_t quota = delay < 0 ? std::max<size_t>(count / 2, count > 2 ? 2 : 1) : kCandidatesPerOtherRegion;
-    (region_counts[directory_->nodes[node].region]++ < quota ? chosen : skipped).push_back(rank);
+    const bool is_chosen = !adverts_[node]->header.draining && region_counts[directory_->nodes[node].region]++ < quota;
+    (is_chosen ? chosen : skipped).push_back(rank);
   }
   skipped.resize(std::min(skipped.size(), count - chosen.size()));
   chosen.insert(chosen.end(), skipped.begin(), skipped.end());

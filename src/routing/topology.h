@@ -7,6 +7,7 @@
 
 #include "routing/advert.h"
 #include "routing/directory.h"
+#include "routing/policy_costs.h"
 #include "routing/region_graph.h"
 #include "wire/relay_contact.h"
 #include "wire/route.h"
@@ -21,12 +22,13 @@ using AdvertTable = std::vector<std::shared_ptr<const Advert>>;
 class Topology {
  public:
   // The owner of the view has index 0. Successive views share their unchanged adverts.
-  Topology(std::shared_ptr<const Directory> directory, AdvertTable adverts, NodeSet reachable);
+  Topology(std::shared_ptr<const Directory> directory, AdvertTable adverts, NodeSet reachable,
+           std::shared_ptr<const TrafficPolicy> policy = nullptr);
 
   const RelayContact* find_contact(RelayId relay) const;
 
   // Up to count live relays that are not draining, for a caller in region to attach to: some of that region, then some
-  // of the nearest other regions. hash spreads callers evenly over the choices.
+  // of the nearest other regions. hash spreads callers evenly over the choices. Those that the policy drains come last.
   std::vector<RelayContact> list_attachment_candidates(const std::string& region, uint64_t hash, size_t count) const;
 
   // The count live relays with the highest rendezvous hash for key.
@@ -46,6 +48,7 @@ class Topology {
   const Advert& get_advert(NodeIndex node) const { return *adverts_[node]; }
   // Built on first use, so a relay without calls never pays for it.
   const RegionGraph& get_region_graph() const;
+  const PolicyCosts& get_policy_costs() const { return policy_costs_; }
 
  private:
   std::vector<float> measure_region_delays(const std::string& region) const;
@@ -53,6 +56,9 @@ class Topology {
   std::shared_ptr<const Directory> directory_;
   AdvertTable adverts_;
   NodeSet reachable_;
+  // Null without a policy.
+  std::shared_ptr<const TrafficPolicy> policy_;
+  PolicyCosts policy_costs_;
   mutable std::once_flag region_graph_flag_;
   mutable std::unique_ptr<const RegionGraph> region_graph_;
 };

@@ -1,1 +1,1 @@
-wovenline_add_tests(mesh unit wovenline_relay wovenline_client)
+wovenline_add_tests(mesh unit wovenline_relay wovenline_client wovenline_control)

@@ -64,6 +64,7 @@ TEST_F(CallStatusTest, CutThatLastsUntilTheCloseIsRecordedAsLossAndGap) {
   for (const size_t layer : {0, 1}) {
     EXPECT_NEAR(counts.on_time_packets[layer], 500, 10);
     EXPECT_NEAR(counts.expected_packets[layer], 1500, 40);
+    EXPECT_NEAR(counts.estimated_packets[layer], 1000, 40);
   }
   EXPECT_NEAR(counts.longest_audio_gap_ms, 20'000, 100);
   // The windows that start at 6, 11, 16 and 21 s.
@@ -119,6 +120,20 @@ TEST_F(CallStatusTest, EstimateIsCorrectedIfThePeerPausedDuringTheCut) {
   EXPECT_NEAR(count_missed_audio(), 0, 4);
   const ReceptionCounts counts = close_second_caller();
   EXPECT_NEAR(counts.on_time_packets[0], counts.expected_packets[0], 2);
+  EXPECT_EQ(counts.estimated_packets[0], 0);
+}
+
+TEST_F(CallStatusTest, BadWindowIsWithdrawnIfThePeerSentNothingDuringTheCut) {
+  mesh.run_for(4s);
+  first.payload_sizes = {};
+  mesh.run_for(50ms);
+  cut_regions();
+  mesh.run_for(4s);
+  set_region_delays(0ms, 0ms);
+  mesh.run_for(5s);
+  const ReceptionCounts counts = close_second_caller();
+  ASSERT_EQ(counts.on_time_packets, counts.expected_packets);
+  EXPECT_EQ(counts.bad_window_count, 0);
 }
 
 TEST_F(CallStatusTest, RelaysCountACallThatACutNeverLetsConnect) {

@@ -220,6 +220,16 @@ TEST(CallTest, RelayShortOfCpuShedsVideoFromTheTopAndKeepsAudio) {
   EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 1, 1, 1));
 }
 
+TEST(CallTest, RelayThatResumesDropsTheExpiredAudioOfItsSocket) {
+  MemoryMesh mesh({{}, {}});
+  mesh.add_call(5);
+  mesh.run_for(2s);
+  // Its clock offsets expire meanwhile.
+  mesh.pause_relay(2, 5s);
+  mesh.run_for(5100ms);
+  EXPECT_GT(mesh.get_counter(2, RelayCounter::kExpiredPackets), 0);
+}
+
 TEST(CallTest, DrainMovesTheCallWithoutLoss) {
   MemoryMesh mesh({{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}});
   auto [first, second] = mesh.add_call(5);

@@ -50,6 +50,22 @@ TEST(FlowRankTest, FlowDoesNotAgePastALimitThatIsOnItsWay) {
   EXPECT_EQ(rank.get_audio_rank(), limit);
 }
 
+TEST(FlowRankTest, HalfOfTheFirstShedRankMovesUpOnce) {
+  int moved_count = 0;
+  for (CallId call_id = 1; call_id <= 200; ++call_id) {
+    FlowRank rank(call_id, kStartTime);
+    rank.update_rank(kStartTime + 5s);
+    const uint8_t shed_rank = rank.get_audio_rank();
+    for (const Duration age : {6s, 7s}) {
+      rank.record_limit(kStartTime + age, rank.get_audio_rank());
+      rank.update_rank(kStartTime + age);
+    }
+    ASSERT_LE(rank.get_audio_rank(), shed_rank + 1);
+    moved_count += rank.get_audio_rank() - shed_rank;
+  }
+  EXPECT_NEAR(moved_count, 100, 25);
+}
+
 TEST(FlowRankTest, NewFlowIsNotEstablishedByTheTimeThatItWasShed) {
   FlowRank rank(1, kStartTime);
   rank.record_limit(kStartTime + 10s, kEstablishedAudioLimit);

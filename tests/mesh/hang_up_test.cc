@@ -55,6 +55,16 @@ TEST_F(HangUpTest, SurvivesAnOutageOfThePeer) {
   expect_call_ended();
 }
 
+TEST_F(HangUpTest, ReachesAnOfflinePeerAfterTheWallClocksHaveSteppedBack) {
+  mesh.block_address(peer.address, 2s);
+  mesh.wall_clock_offset = -1h;
+  mesh.block_address(peer.address, 3s);
+  mesh.begin_close(caller);
+  mesh.block_address(peer.address, 2s);
+  mesh.run_for(5s);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
 TEST_F(HangUpTest, ReachesAPeerThatWasOfflineForAMinute) {
   mesh.begin_close(caller);
   mesh.block_address(peer.address, 60s);
@@ -192,7 +202,7 @@ TEST_F(HangUpTest, IsExpectedToBeHiddenFromARestartedPeerAfterTheRegionFails) {
 }
 
 // As when TCP retransmits the close of an exited process after an outage.
-TEST_F(HangUpTest, IsExpectedToEndAReopenedCallBrieflyIfItArrivesFirst) {
+TEST_F(HangUpTest, DoesNotEndAReopenedCallIfItArrivesLateButFirst) {
   const Instant outage_end_time = mesh.get_time() + 1s;
   mesh.filter = [&](MemoryMesh::Datagram& datagram) {
     if (datagram.source == caller.address) datagram.arrival_time = std::max(datagram.arrival_time, outage_end_time);
@@ -201,8 +211,7 @@ TEST_F(HangUpTest, IsExpectedToEndAReopenedCallBrieflyIfItArrivesFirst) {
   mesh.close_caller(caller);
   const MemoryMesh::Caller& reopened = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
   mesh.block_address(reopened.address, 2s);
-  report_expected_failure(peer.client->get_status_reason() == StatusReason::kCallEnded,
-                          "a delayed hang-up ends a reopened call until the new instance is heard");
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kPeerSilent);
   mesh.run_for(3s);
   EXPECT_EQ(mesh.measure_delivery(reopened, peer, 1s)[0], 1);
 }
@@ -347,13 +356,17 @@ TEST_F(HangUpAtStandbyTest, RecordsTheFinalCountsIfThePrimaryHasJustCrashed) {
   ASSERT_EQ(records.size(), 1);
   EXPECT_EQ(records[0].session.end, SessionEnd::kClosed);
   EXPECT_EQ(records[0].counts.on_time_packets[0], delivered_count);
-  EXPECT_EQ(records[0].counts.failover_count, 1);
+  EXPECT_EQ(records[0].counts.failover_count, 0);
+  EXPECT_FALSE(records[0].has_session());
 }
 
-TEST_F(HangUpAtStandbyTest, RecordsNothingIfThePrimaryConfirms) {
+TEST_F(HangUpAtStandbyTest, RecordsNoSessionIfThePrimaryConfirms) {
   mesh.begin_close(caller);
   mesh.run_for(3s);
-  EXPECT_THAT(mesh.get_relay(3).build_load_report().ended_calls, testing::IsEmpty());
+  const std::vector<CallQuality> records = mesh.get_relay(3).build_load_report().ended_calls;
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_FALSE(records[0].has_session());
+  EXPECT_EQ(records[0].counts, mesh.get_relay(1).build_load_report().ended_calls.at(0).counts);
 }
 
 }  // namespace

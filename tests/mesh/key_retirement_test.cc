@@ -3,6 +3,7 @@
 #include <set>
 
 #include "mesh/memory_mesh.h"
+#include "relay/lane_layout.h"
 #include "wire/handshake.h"
 
 namespace wovenline {
@@ -19,7 +20,8 @@ TEST(KeyRetirementTest, RelayReplacesALaneThatOnlyItsNeighbourNeeds) {
   mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
     ByteReader reader(datagram.bytes);
     if (read_datagram_header(reader).value().type == DatagramType::kTrunkHello)
-      dialled_lanes[datagram.source == mesh.get_address(1) ? 1 : 2].insert(datagram.bytes[kSteeringByteOffset]);
+      dialled_lanes[datagram.source == mesh.get_address(1) ? 1 : 2].insert(
+          datagram.bytes[kSteeringByteOffset] - LaneLayout({.self = {.id = 1}}).get_steering_byte(2, 0));
     return true;
   };
   // 288 Mbit/s make relay 2 open a second lane.

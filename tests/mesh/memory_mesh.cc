@@ -1,5 +1,7 @@
 #include "mesh/memory_mesh.h"
 
+#include "wire/datagram_header.h"
+
 namespace wovenline {
 
 class MemoryMesh::Sink final : public DatagramSink {
@@ -9,6 +11,7 @@ class MemoryMesh::Sink final : public DatagramSink {
   MutableBytes begin_datagram() override { return buffer_; }
   void commit_datagram(const NetworkPath& path, size_t size) override {
     SocketAddress source = source_;
+    source.port += path.network_id * kNetworkPortStep;
     for (const RelayConfig& config : mesh_.configs_) {
       if (!path.remote.ip.is_ipv4() && config.self.addresses.front() == source_) source = config.self.addresses.back();
     }
@@ -90,10 +93,20 @@ void MemoryMesh::restart_relay(RelayId id, const SocketAddress& address) {
   relays_[id - 1] = std::make_unique<Relay>(config, now_, get_wall_time(), entropy_, [](size_t) {});
 }
 
+void MemoryMesh::set_worker_stalled(RelayId id, size_t worker_index, bool is_stalled) {
+  if (is_stalled) {
+    stalled_workers_.emplace(id, worker_index);
+    return;
+  }
+  stalled_workers_.erase({id, worker_index});
+  for (Datagram& datagram : std::exchange(stalled_datagrams_, {})) deliver_datagram(datagram);
+}
+
 void MemoryMesh::inject_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes bytes,
                                  Transport transport) {
   Datagram datagram{now_ + kDelay, source, destination, ByteVector(bytes.begin(), bytes.end()), transport};
   if (!filter(datagram)) return;
+  datagram.arrival_time = std::max(datagram.arrival_time, resume_times_[destination]);
   const auto position = std::partition_point(network_.begin(), network_.end(), [&](const Datagram& other) {
     return other.arrival_time <= datagram.arrival_time;
   });
@@ -106,9 +119,13 @@ void MemoryMesh::run_for(Duration duration) {
       deliver_datagram(network_.front());
     }
     for (size_t index = 0; index < relays_.size(); ++index) {
+      if (now_ < resume_times_[configs_[index].self.addresses.front()]) continue;
       if (now_.time_since_epoch() % 250ms == 0s) relays_[index]->observe_wall_clock(now_, get_wall_time(), 2ms);
+      relays_[index]->poll_coordinator(now_);
       Sink sink(*this, configs_[index].self.addresses.front());
-      for (size_t worker = 0; worker < configs_[index].worker_count; ++worker) relays_[index]->poll(worker, now_, sink);
+      for (size_t worker = 0; worker < configs_[index].worker_count; ++worker) {
+        if (!stalled_workers_.contains({index + 1, worker})) relays_[index]->poll(worker, now_, sink);
+      }
     }
     for (Caller& caller : callers_) {
       if (caller.client) run_caller(caller);
@@ -116,16 +133,22 @@ void MemoryMesh::run_for(Duration duration) {
   }
 }
 
-// A datagram goes to a random worker, as on a kernel that does not steer.
+// Unless a worker is stalled, a datagram goes to a random worker, as on a kernel that does not steer.
 void MemoryMesh::deliver_datagram(Datagram& datagram) {
   const NetworkPath source{.remote = datagram.source, .transport = datagram.transport};
   for (size_t index = 0; index < relays_.size(); ++index) {
     if (!configs_[index].self.addresses.contains(datagram.destination)) continue;
-    relays_[index]->receive_datagram(random_.draw_below(configs_[index].worker_count), now_, source, datagram.bytes);
+    const size_t steering_byte = datagram.bytes.size() > kSteeringByteOffset ? datagram.bytes[kSteeringByteOffset] : 0;
+    size_t worker = steering_byte % configs_[index].worker_count;
+    if (stalled_workers_.contains({index + 1, worker})) return stalled_datagrams_.push_back(datagram);
+    if (stalled_workers_.empty()) worker = random_.draw_below(configs_[index].worker_count);
+    relays_[index]->receive_datagram(worker, now_, source, datagram.bytes);
   }
   for (Caller& caller : callers_) {
-    if (caller.client && caller.address == datagram.destination) {
+    if (caller.client && caller.address.ip == datagram.destination.ip &&
+        (datagram.destination.port - caller.address.port) % kNetworkPortStep == 0) {
       caller.client->receive_datagram(now_, source, datagram.bytes);
+      caller.wake_time = now_;
     }
   }
 }
@@ -150,7 +173,8 @@ void MemoryMesh::run_caller(Caller& caller) {
   while (const std::optional<ReceivedPacket> packet = caller.client->pop_packet(now_)) {
     ++caller.deliveries[to_index(packet->layer)][ByteReader(packet->payload).read<uint32_t>()];
   }
-  caller.client->poll(now_, sink);
+  caller.wake_up_count += now_ >= caller.wake_time ? 1 : 0;
+  caller.wake_time = caller.client->poll(now_, sink);
   while (const std::optional<ClientEvent> event = caller.client->pop_event()) caller.events.push_back(*event);
 }
 

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "client/client.h"
 #include "relay/relay.h"
@@ -30,9 +31,14 @@ class MemoryMesh {
     std::array<std::map<uint32_t, int>, kLayerCount> deliveries;
     std::vector<ClientEvent> events;
     bool is_closing = false;
+    // The steps in which a datagram arrived or the timeout expired. The caller is polled in the others too.
+    int wake_up_count = 0;
+    Instant wake_time = kDistantPast;
   };
 
   static constexpr Duration kDelay = 5ms;
+  // A caller's network N has the port of its address, plus N times this.
+  static constexpr uint16_t kNetworkPortStep = 10'000;
   static constexpr LayerRates kDefaultRates{64, 300, 500, 800};
 
   // Each entry configures one relay; its identity, seeds and keys are filled in. Relay i has the ID i + 1.
@@ -57,7 +63,11 @@ class MemoryMesh {
   void begin_close(Caller& caller);
   // The caller's process ends at once.
   void close_caller(Caller& caller);
+  // The relay does not run for duration, and then reads the datagrams of that time.
+  void pause_relay(RelayId id, Duration duration) { resume_times_[get_address(id)] = now_ + duration; }
   void restart_relay(RelayId id, const SocketAddress& address);
+  // A stalled worker is not polled, and the datagrams that are steered to it wait until it resumes.
+  void set_worker_stalled(RelayId id, size_t worker_index, bool is_stalled);
 
   // For a filter: queues datagram for up to 50 ms at a bottleneck that is busy until idle_time, or returns false.
   bool pass_bottleneck(Datagram& datagram, Duration time_per_byte, Instant& idle_time) const {
@@ -74,13 +84,15 @@ class MemoryMesh {
     return get_relay(id).get_status().counters[static_cast<size_t>(counter)];
   }
 
+  // Of all relays.
+  Duration wall_clock_offset{};
   // Sees each datagram when it is sent, may change its arrival_time, and drops it by returning false.
   std::function<bool(Datagram&)> filter = [](const Datagram&) { return true; };
 
  private:
   class Sink;
 
-  MeshTime get_wall_time() const { return MeshTime{now_.time_since_epoch() + 500'000h}; }
+  MeshTime get_wall_time() const { return MeshTime{now_.time_since_epoch() + 500'000h + wall_clock_offset}; }
   void deliver_datagram(Datagram& datagram);
   void run_caller(Caller& caller);
 
@@ -90,8 +102,11 @@ class MemoryMesh {
   MeshKeys keys_{{{1, {7}}}};
   std::vector<RelayConfig> configs_;
   std::vector<std::unique_ptr<Relay>> relays_;
+  std::map<SocketAddress, Instant> resume_times_;
   std::deque<Caller> callers_;
   std::deque<Datagram> network_;
+  std::set<std::pair<RelayId, size_t>> stalled_workers_;
+  std::vector<Datagram> stalled_datagrams_;
 };
 
 }  // namespace wovenline

@@ -4,7 +4,6 @@
 #include <iostream>
 
 #include "mesh/memory_mesh.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -180,7 +179,7 @@ TEST_F(ParticipantTest, AcceptedKeyFrameOfANewProcessArrivesWhole) {
   }
   const uint64_t delivered_count = second.client->get_statistics().delivered_packets[1];
   ASSERT_GE(delivered_count, 60);
-  report_expected_failure(delivered_count < accepted_count, "a new process does not know the burst that is left");
+  EXPECT_EQ(delivered_count, accepted_count);
 }
 
 TEST_F(ParticipantTest, MetricsCountAnOutageThatEndsAtTheSamePrimary) {
@@ -242,7 +241,7 @@ TEST_P(CallAgeTest, OldCallKeepsItsAudioAfterARedialWhileNewerCallsAreShed) {
   EXPECT_GE(mesh.measure_delivery(sender, receiver, 5s)[0], 0.98);
 }
 
-// Known issue: only a relay that both instances reach orders them.
+// No relay has both instances, so the peer orders them.
 class DisjointInstancesTest : public testing::Test {
  protected:
   DisjointInstancesTest() {

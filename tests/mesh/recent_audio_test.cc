@@ -1,4 +1,4 @@
-#include "relay/recent_audio.h"
+#include "relay/callers/recent_audio.h"
 
 #include <gtest/gtest.h>
 

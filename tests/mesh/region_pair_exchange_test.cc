@@ -3,7 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
+#include "routing/neighbour_plan.h"
+#include "support/limit_overflows.h"
 #include "wire/message_codec.h"
 
 namespace wovenline {
@@ -143,6 +146,77 @@ TEST_F(RegionPairExchangeTest, CapacitySurvivesTheCrashOfTheControllersRelay) {
     ASSERT_NEAR(survivor.allocation.capacity.to_mbit_s(), 12, 1.5) << step;
   }
   EXPECT_NE(owner_, crashed);
+}
+
+struct OutputRecorder final : RegionPairOutput {
+  void send_report(RelayId relay, const LaneReportMessage& /*message*/) override { controllers.insert(relay); }
+  void send_allocation(RelayId /*relay*/, const AllocationMessage& message) override {
+    allocation = pass_through_codec(message);
+  }
+
+  std::set<RelayId> controllers;
+  AllocationMessage allocation;
+};
+
+TEST(RegionPairScaleTest, CongestedTrunkDoesNotPaceAnyLaneOfManyWideTrunks) {
+  constexpr RelayId kLastRelay = kFarRelay + 12;
+  constexpr uint8_t kLaneCount = 64;
+  OutputRecorder recorder;
+  RegionPairExchange exchange({.id = 1, .region = "near"}, recorder);
+  const DataRate rate = DataRate::from_mbit_s(120);
+  const auto sent_bytes = static_cast<uint32_t>(rate.get_bytes_in(kTrunkReportInterval));
+  constexpr uint32_t kDurationUs = kTrunkReportInterval.count();
+  const BinRate video_rate{static_cast<uint8_t>(get_priority_bin(make_priority(Layer::kVideo0, 16))), rate};
+  for (Instant now; now < Instant{2s}; now += kTrunkReportInterval) {
+    for (RelayId relay = kFarRelay; relay <= kLastRelay; ++relay) {
+      const uint32_t lost_bytes = relay == kFarRelay ? sent_bytes / 2 : 0;
+      const DeliverySample sample{2ms,       kDurationUs, kDurationUs, sent_bytes / 1200, sent_bytes - lost_bytes,
+                                  lost_bytes};
+      const TrunkReport report{
+          .samples = {sample}, .round_trip_time = 2ms, .demand = rate, .offered_rates = {video_rate}};
+      for (uint8_t index = 0; index < kLaneCount; ++index)
+        exchange.receive_report(now, "far", 2, {{relay, index}, report});
+    }
+    exchange.poll(now);
+  }
+  for (RelayId relay = kFarRelay; relay <= kLastRelay; ++relay) {
+    for (uint8_t index = 0; index < kLaneCount; ++index)
+      ASSERT_EQ(recorder.allocation.get_allocation({relay, index}).is_paced(), relay == kFarRelay) << relay;
+  }
+}
+
+// The relays from 1 to region_size are in one region, and one more is in another.
+std::vector<RelayContact> make_members(RelayId region_size) {
+  std::vector<RelayContact> members;
+  for (RelayId id = 1; id <= region_size; ++id) members.push_back({.id = id, .region = "near"});
+  members.push_back({.id = 1000, .region = "far"});
+  return members;
+}
+
+TEST(RegionPairScaleTest, RelaysOfALargeRegionAgreeOnOneControllerWhileItsHostsFail) {
+  constexpr RelayId kRegionSize = 320;
+  const std::vector<RelayContact> members = make_members(kRegionSize);
+  std::map<RelayId, std::vector<RelayId>> live_relays;
+  for (RelayId id = 1; id <= kRegionSize; ++id) live_relays[id] = plan_neighbours(members, id);
+  for (size_t failure_count = 0; failure_count <= kControllerHostCount; ++failure_count) {
+    OutputRecorder recorder;
+    for (auto& [id, peers] : live_relays) {
+      std::erase_if(peers, [&](RelayId peer) { return !live_relays.contains(peer); });
+      RegionPairExchange exchange(members[id - 1], recorder);
+      exchange.set_peers(peers);
+      exchange.submit_report("far", {});
+    }
+    ASSERT_EQ(recorder.controllers.size(), 1) << failure_count;
+    live_relays.erase(*recorder.controllers.begin());
+  }
+}
+
+TEST(RegionPairScaleTest, RegionThatIsTooLargeForOneControllerIsReported) {
+  const LimitOverflows overflows("region_relays");
+  plan_neighbours(make_members(320), 1);
+  EXPECT_EQ(overflows.get_count(), 0);
+  plan_neighbours(make_members(321), 1);
+  EXPECT_EQ(overflows.get_count(), 1);
 }
 
 }  // namespace

@@ -322,6 +322,20 @@ TEST_P(ThrottledUdpTest, CallLeavesWorkingTlsAtMostOnce) {
 INSTANTIATE_TEST_SUITE_P(RelayDial, ThrottledUdpTest,
                          testing::Combine(testing::Values(100, 600), testing::Values(0, 50)));
 
+TEST_F(RelayDialTest, CallThatTlsDegradesRetriesThrottledUdp) {
+  block_udp();
+  start_call();
+  mesh_.run_for(3s);
+  throttle_udp(20, 600);
+  mesh_.run_for(100s);
+  ASSERT_TRUE(get_statistics().uses_tls);
+  passes_udp_ = [](const SocketAddress&) { return true; };
+  draw_tls_delay_ = [random = Random(1)]() mutable { return random.draw_duration(200ms, 500ms); };
+  mesh_.run_for(10s);
+  EXPECT_FALSE(get_statistics().uses_tls);
+  EXPECT_EQ(measure_received_audio(5s), 1);
+}
+
 TEST_F(RelayDialTest, FirstMoveToThrottledUdpKeeps98PercentOfAudio) {
   access_delay_ = 20ms;
   block_udp();
@@ -407,16 +421,29 @@ TEST_F(RelayDialTest, StallOfRelaysWhoseKernelsAnswerCausesTwoTlsDials) {
   EXPECT_EQ(dialled_relays.size(), 2U);
 }
 
-TEST_F(RelayDialTest, ShortStallOfTheAccessLinkKeepsTheUdpPort) {
-  int change_count = 0;
-  passes_udp_ = [this](const SocketAddress& relay) { return relay != mesh_.get_address(2); };
-  caller_ = &mesh_.add_caller(mesh_.issue_ticket(5, 0, {1, 2, 3}, {4}), {.change_udp_port = [&] { ++change_count; }});
+TEST_F(RelayDialTest, StallOfTheAccessLinkMovesNoCallAndCostsNoLaterAudio) {
+  caller_ = &mesh_.add_caller(mesh_.issue_ticket(5, 0, {1, 2, 3}, {4}));
+  mesh_.run_for(10s);
+  mesh_.filter = [this, end_time = mesh_.get_time() + 2500ms](MemoryMesh::Datagram& datagram) {
+    if (datagram.source == caller_->address || datagram.destination == caller_->address)
+      datagram.arrival_time = std::max(datagram.arrival_time, end_time);
+    return true;
+  };
+  mesh_.run_for(2600ms);
+  EXPECT_EQ(mesh_.measure_delivery(*caller_, peer_, 5s)[0], 1);
+  EXPECT_EQ(get_statistics().failover_count, 0U);
+}
+
+TEST_F(RelayDialTest, ShortOutageOfTheAccessLinkBesideAnUnreachableStandbyMovesNoCall) {
+  const auto is_reachable = [this](const SocketAddress& relay) { return relay != mesh_.get_address(2); };
+  passes_udp_ = is_reachable;
+  caller_ = &mesh_.add_caller(mesh_.issue_ticket(5, 0, {1, 2, 3}, {4}));
   mesh_.run_for(10s);
   block_udp();
   mesh_.run_for(1500ms);
-  EXPECT_EQ(change_count, 0);
-  mesh_.run_for(1s);
-  EXPECT_EQ(change_count, 1);
+  passes_udp_ = is_reachable;
+  EXPECT_EQ(mesh_.measure_delivery(*caller_, peer_, 5s)[0], 1);
+  EXPECT_EQ(get_statistics().failover_count, 0U);
 }
 
 TEST_F(RelayDialTest, NewTlsCallDoesNotWaitForARelayThatTcpDoesNotReach) {

@@ -1,4 +1,4 @@
-#include "relay/session_recorder.h"
+#include "relay/callers/session_recorder.h"
 
 #include <gmock/gmock.h>
 

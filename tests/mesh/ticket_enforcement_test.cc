@@ -140,7 +140,7 @@ TEST_F(TicketEnforcementTest, RateUpdateTurnsVideoOnInMidCall) {
   EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 0, 0, 0));
   mesh.get_relay(1).apply_control_update({.rate_updates = {{5, 1, {{{64, 300}, {64}}}}}});
   mesh.run_for(200ms);
-  EXPECT_EQ(first.client->get_send_target(), (SendTarget{0b11, 364}));
+  EXPECT_EQ(first.client->get_send_target(), (SendTarget{0b11, 364, 64}));
   EXPECT_THAT(mesh.measure_delivery(first, second, 1s), ElementsAre(1, 1, 0, 0));
 }
 

@@ -22,8 +22,10 @@ TEST_P(TrunkBypassTest, CallersOnAnyWorkerBypassTheirNarrowTrunk) {
     return mesh.pass_bottleneck(datagram, 64us, trunk_idle_time);
   };
   mesh.run_for(4s);
-  for (const auto& [sender, receiver] : calls)
-    EXPECT_EQ(sender.client->get_statistics().primary_relay, receiver.client->get_statistics().primary_relay);
+  const auto routes = mesh.get_relay(1).get_status().routes;
+  ASSERT_FALSE(routes.empty());
+  for (const auto& route : routes) EXPECT_EQ(route.route.size(), 1U);
+  for (const auto& [sender, receiver] : calls) EXPECT_EQ(mesh.measure_delivery(sender, receiver, 1s)[0], 1);
 }
 
 }  // namespace

@@ -44,6 +44,30 @@ TEST(PathFinderTest, EqualTransitRelaysAreChosenInProportionToTheirSpareCpu) {
   for (int level = 0; level < kCpuLevelCount; ++level) EXPECT_NEAR(choice_counts[level], 4000 - 1000 * level, 200);
 }
 
+TEST(PathFinderTest, FindersShareOnlySearchesWithEqualInputs) {
+  TopologyBuilder builder(make_contacts({1, 1, 1}));
+  builder.add_link(1, 2, 10ms);
+  builder.add_link(2, 3, 10ms);
+  const auto earlier_topology = builder.build_topology(1);
+  builder.add_link(1, 3, 10ms);
+  const auto topology = builder.build_topology(1);
+  SearchCache cache;
+  cache.set_topology(topology);
+  std::array<PathFinder, 2> finders;
+  for (PathFinder& finder : finders) {
+    finder.set_search_cache(cache);
+    finder.set_topology(topology);
+    EXPECT_EQ(finder.find_route({1}, 3, {}), Route({1, 3}));
+  }
+  EXPECT_GT(finders[0].get_searched_link_count(), 0);
+  EXPECT_EQ(finders[1].get_searched_link_count(), 0);
+  EXPECT_EQ(finders[1].find_route({1}, 3, {.links = {{1, 3, 1000}}}), Route({1, 2, 3}));
+  finders[1].set_neighbour_usable(3, false);
+  EXPECT_EQ(finders[1].find_route({1}, 3, {}), Route({1, 2, 3}));
+  finders[0].set_topology(earlier_topology);
+  EXPECT_EQ(finders[0].find_route({1}, 3, {}), Route({1, 2, 3}));
+}
+
 TEST(PathFinderTest, MatchesExhaustiveSearchOnRandomGraphs) {
   constexpr RelayId kRelayCount = 14;
   size_t reachable_count = 0;

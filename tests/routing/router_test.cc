@@ -200,6 +200,23 @@ TEST(RouterTest, ListedMembersOutlastAPartitionOfHoursAndExpireOnceUnlisted) {
   EXPECT_EQ(mesh.get_topology(1)->find_contact(3), nullptr);
 }
 
+TEST(RouterTest, DeadRelayThatTheControlNodesRemoveIsForgottenWithinMinutes) {
+  const auto contacts = make_contacts({1, 1, 1});
+  RouterMesh mesh(contacts, get_world_conditions);
+  for (const RelayContact& contact : contacts) {
+    mesh.start_relay(contact.id, {});
+    mesh.add_members(contact.id, contacts);
+  }
+  mesh.run_for(3s);
+  mesh.kill_relay(3);
+  for (const RelayId relay : {1, 2}) {
+    mesh.run_for(10s);
+    mesh.add_members(relay, std::span(contacts).first(2));
+  }
+  mesh.run_for(3min);
+  for (const RelayId relay : {1, 2}) EXPECT_EQ(mesh.get_topology(relay)->find_contact(3), nullptr);
+}
+
 // Start-up, a lossy region, a flapping region and a restarted region. Returns the peak rate of one relay.
 double measure_storm_kbit_s(const std::vector<size_t>& region_sizes) {
   bool is_lossy = false;

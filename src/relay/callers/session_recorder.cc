@@ -1,4 +1,4 @@
-#include "relay/session_recorder.h"
+#include "relay/callers/session_recorder.h"
 
 namespace wovenline {
 namespace {
@@ -16,8 +16,11 @@ SessionRecorder::SessionRecorder(Instant now, const CallerDetails& details)
       initial_policed_packets_(details.policed_packets) {}
 
 void SessionRecorder::record_state(Instant now, const CallerDetails& details) {
-  const auto time_ms = static_cast<uint32_t>((now - start_time_) / 1ms);
-  if (!details.route.empty() && !summary_.routes.contains(details.route)) summary_.routes.push_back(details.route);
+  const auto time_ms = static_cast<uint32_t>(std::max<int64_t>((now - start_time_) / 1ms, summary_.duration_ms));
+  // A route that the ingress has merely tried is not in use at two heartbeats that both show delivery.
+  const Route route = details.reaches_peer ? details.route : Route{};
+  if (std::exchange(previous_route_, route) == route && !route.empty() && !summary_.routes.contains(route))
+    summary_.routes.push_back(route);
   if (details.degraded) record_degradation({.reason = details.reason, .start_ms = time_ms, .end_ms = time_ms});
   const auto record_shedding = [&](SheddingSite site, size_t layer_count) {
     // The ticket does not tell which layers the other participant sends.
@@ -56,7 +59,7 @@ SessionSummary SessionRecorder::take_summary(Instant now, const CallerDetails& d
   const bool is_late_move = end == SessionEnd::kMoved && now - start_time_ - summary_.duration_ms * 1ms > kMaxMoveDelay;
   if (end != SessionEnd::kLost && end != SessionEnd::kReplaced && !is_late_move) record_state(now, details);
   summary_.end = end;
-  summary_.age_ms = (now - start_time_) / 1ms - summary_.duration_ms;
+  summary_.age_ms = std::max<int64_t>((now - start_time_) / 1ms - summary_.duration_ms, 0);
   summary_.downlink_bytes = details.downlink_bytes - initial_downlink_bytes_;
   summary_.policed_packets = details.policed_packets - initial_policed_packets_;
   return std::move(summary_);

@@ -13,6 +13,8 @@ class RecentAudio {
  public:
   // Returns false if the packet has certainly been seen.
   bool record_packet(Instant now, const PacketHeader& header) {
+    if (!header.route.empty() && std::exchange(ingress_, header.route.front()) != header.route.front())
+      ingress_change_time_ = now;
     const int advance = static_cast<int16_t>(header.sequence - highest_);
     if (now - std::exchange(packet_time_, now) > kLifetime || header.epoch != epoch_ || advance <= -kWindowSize) {
       epoch_ = header.epoch;
@@ -30,6 +32,8 @@ class RecentAudio {
     return is_new;
   }
 
+  bool has_several_ingresses(Instant now) const { return now - ingress_change_time_ < kDeliveryDeadline; }
+
  private:
   // Over a deadline's worth at 100 packets a second.
   static constexpr int kWindowSize = 64;
@@ -40,6 +44,8 @@ class RecentAudio {
   std::bitset<kWindowSize> seen_;
   uint32_t epoch_ = 0;
   uint16_t highest_ = 0;
+  RelayId ingress_ = kNoRelay;
+  Instant ingress_change_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

@@ -1,4 +1,4 @@
-#include "relay/caller_table.h"
+#include "relay/callers/caller_table.h"
 
 #include "relay/connection_table.h"
 #include "relay/worker_context.h"
@@ -7,7 +7,7 @@ namespace wovenline {
 namespace {
 
 // A revoked call that was evicted can attach, and is revoked again by the reply to the next load report.
-constexpr size_t kMaxRevokedCount = 8192;
+constexpr size_t kMaxRevokedCount = 32'768;
 constexpr Duration kRevocationLifetime = 24h;
 // A pending load report times out, and the next one is answered.
 constexpr Duration kLeaderWaitTime = 3s;
@@ -17,6 +17,7 @@ constexpr Duration kLeaderWaitInterval = 8s;
 // small relays that are the standby of a large region.
 constexpr size_t kSessionsPerCapacityCaller = 4;
 constexpr size_t kExtraSessions = 16'384;
+const LimitCounter kSessionLimit("caller_sessions", "callers are refused; raise capacity_callers");
 // An evicted participant starts anew: with full token buckets, and the rank of a new call.
 constexpr size_t kMaxRecentParticipantCount = 32'768;
 constexpr Duration kParticipantLifetime = 10s;
@@ -25,6 +26,11 @@ constexpr uint32_t kMaxPacketCountStep = 100'000;
 
 }  // namespace
 
+std::optional<Grant> authenticate_caller(const Hello& hello, const MeshKeys& keys, RelayId self) {
+  const std::optional<Grant> grant = open_grant(hello.credential, keys);
+  return grant && verify_hello(hello, grant->proof_key, self) ? grant : std::nullopt;
+}
+
 CallerTable::CallerTable(WorkerContext& worker, const CallerSession::Parts& parts)
     : worker_(worker),
       parts_(parts),
@@ -32,23 +38,24 @@ CallerTable::CallerTable(WorkerContext& worker, const CallerSession::Parts& part
       recent_participants_(kMaxRecentParticipantCount, kParticipantLifetime) {}
 
 void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
-  const std::optional<Grant> grant = open_grant(hello.credential, worker_.keys);
-  if (!grant || !verify_hello(hello, grant->proof_key, worker_.shared.config.self.id) ||
-      worker_.shared.get_steered_worker(get_steering_byte(grant->call_id)) != worker_.index) {
-    return worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
-  }
+  const std::optional<Grant> grant = authenticate_caller(hello, worker_.keys, worker_.shared.config.self.id);
+  if (!grant) return worker_.increment_counter(RelayCounter::kUnauthenticDatagrams);
+  if (const size_t owner_index = worker_.shared.calls.place_call(worker_.now, *grant); owner_index != worker_.index)
+    return worker_.hand_off_datagram(owner_index, source, hello.datagram);
   worker_.hello_limiter.record_answer(worker_.now, hello);
+  const std::optional<HelloOptions> options = decode_message<HelloOptions>(hello.options);
+  if (!options) return worker_.increment_counter(RelayCounter::kMalformedDatagrams);
   if (const std::optional<RejectReason> reason = check_grant(*grant)) {
     worker_.increment_counter(RelayCounter::kRejectedHandshakes);
     const Revocation* revocation = revoked_calls_.find_entry(grant->call_id);
     const Duration revocation_age = revocation != nullptr ? worker_.now - revocation->time : 0us;
     return parts_.connections.queue_datagram(source, reject_hello(hello, grant->proof_key, *reason, revocation_age));
   }
-  const GrantSeal seal(hello.credential);
+  const CallerHandshake handshake{*grant, GrantSeal(hello.credential), options->instance_id, worker_.now};
   parts_.connections.accept_connection(
       hello, source, grant->proof_key,
-      [this, grant = *grant, seal](const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time) {
-        return std::make_unique<CallerSession>(worker_, parts_, grant, seal, keys, path, round_trip_time);
+      [this, handshake](const SessionKeys& keys, const NetworkPath& path, Duration round_trip_time) {
+        return std::make_unique<CallerLink>(worker_, parts_.connections, *this, handshake, keys, path, round_trip_time);
       });
 }
 
@@ -62,11 +69,13 @@ std::optional<RejectReason> CallerTable::check_grant(const Grant& grant) {
     return worker_.now - wait_start < kLeaderWaitTime ? RejectReason::kUnavailable : RejectReason::kCallEnded;
   }
   const RelayConfig& config = worker_.shared.config;
-  const size_t session_limit = config.capacity_callers * kSessionsPerCapacityCaller / config.worker_count;
-  if (!worker_.clock || worker_.is_draining() || sessions_.size() >= session_limit + kExtraSessions) {
+  const size_t session_limit =
+      config.capacity_callers.value_or(kDefaultCapacityCallers) * kSessionsPerCapacityCaller / config.worker_count;
+  if (!worker_.clock || worker_.is_draining() ||
+      !kSessionLimit.check_capacity(sessions_.size(), session_limit + kExtraSessions)) {
     return RejectReason::kUnavailable;
   }
-  if (grant.expiry_time < worker_.clock->get_ticket_time(worker_.now)) return RejectReason::kTicketExpired;
+  if (grant.expiry_time < worker_.clock->estimate_time(worker_.now)) return RejectReason::kTicketExpired;
   return std::nullopt;
 }
 
@@ -76,6 +85,13 @@ std::shared_ptr<ParticipantState> CallerTable::find_or_create_participant(const 
   if (const auto* participant = recent_participants_.find_entry({grant.call_id, grant.participant}))
     return *participant;
   return std::make_shared<ParticipantState>(grant.call_id, worker_.now);
+}
+
+std::shared_ptr<CallerSession> CallerTable::find_or_create_session(const CallerHandshake& handshake) {
+  std::shared_ptr<ParticipantState> participant = find_or_create_participant(handshake.grant);
+  const auto session = std::ranges::find(participant->sessions, handshake.instance_id, &CallerSession::get_instance_id);
+  if (session != participant->sessions.end()) return (*session)->shared_from_this();
+  return std::make_shared<CallerSession>(worker_, parts_, handshake, std::move(participant));
 }
 
 void CallerTable::add_session(CallerSession& session) {
@@ -104,6 +120,10 @@ void CallerTable::prefetch_receivers(std::span<const Bytes> messages) const {
     if (const CallerSession* session = find_session(call_id, participant)) receivers.push_back(session);
   }
   for (const CallerSession* session : receivers) prefetch_object(*session);
+  for (const CallerSession* session : receivers) {
+    prefetch_bytes(session->get_participant().get(), sizeof(ParticipantState));
+    session->get_selected_link().prefetch_fields();
+  }
 }
 
 InlineVector<CallerSession*, 2> CallerTable::list_call_sessions(CallId call_id) const {
@@ -161,10 +181,13 @@ void CallerTable::fill_status(WorkerStatus& worker_status) const {
   status.expected_packets = expected_packets_;
   status.on_time_packets = on_time_packets_;
   for (const auto& [key, session] : sessions_) {
+    worker_.shared.calls.renew_lease(worker_.now, key.first, worker_.index);
     if (session->is_active()) worker_status.active_calls.push_back(make_active_call(session->get_grant()));
     if (!session->is_primary()) continue;
     ++status.primary_caller_count;
     worker_status.moved_caller_count += session->is_assigned_elsewhere() ? 1 : 0;
+    (session->is_assigned_elsewhere() ? worker_status.moved_caller_cost : worker_status.assigned_caller_cost) +=
+        session->estimate_cost();
     worker_status.silent_caller_count += session->is_silent() ? 1 : 0;
     status.degraded_caller_count += session->is_degraded() ? 1 : 0;
     if (!session->get_route().empty()) status.routes.push_back({session->get_route(), 1});

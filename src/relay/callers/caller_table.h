@@ -1,19 +1,24 @@
 // The callers that are attached to one worker, and the check of their tickets.
 #pragma once
 
-#include "relay/caller_session.h"
+#include "relay/callers/caller_session.h"
 #include "relay/expiring_table.h"
 #include "relay/status_board.h"
 
 namespace wovenline {
+
+// Returns the grant of an authentic hello to the relay self.
+std::optional<Grant> authenticate_caller(const Hello& hello, const MeshKeys& keys, RelayId self);
 
 class CallerTable {
  public:
   CallerTable(WorkerContext& worker, const CallerSession::Parts& parts);
 
   void receive_hello(const NetworkPath& source, const Hello& hello);
-  std::shared_ptr<ParticipantState> find_or_create_participant(const Grant& grant);
-  // The participant must have no other session in the table.
+  // Returns why a new link with this authentic grant is refused, if it is.
+  std::optional<RejectReason> check_grant(const Grant& grant);
+  std::shared_ptr<CallerSession> find_or_create_session(const CallerHandshake& handshake);
+  // The table holds only the current session of each participant.
   void add_session(CallerSession& session);
   void remove_session(const CallerSession& session);
 
@@ -44,7 +49,7 @@ class CallerTable {
   };
 
   std::vector<CallerSession*> list_sessions(bool (*predicate)(const CallerSession&)) const;
-  std::optional<RejectReason> check_grant(const Grant& grant);
+  std::shared_ptr<ParticipantState> find_or_create_participant(const Grant& grant);
 
   WorkerContext& worker_;
   const CallerSession::Parts parts_;

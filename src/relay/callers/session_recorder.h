@@ -1,4 +1,5 @@
-// Builds the summary of a caller's time on its primary, from the state that each heartbeat shows.
+// Builds the summary of a caller's time on its primary, from the state that each heartbeat shows. Times are
+// those at which the caller sent the heartbeats.
 #pragma once
 
 #include "relay/relay_status.h"
@@ -21,6 +22,7 @@ class SessionRecorder {
   const Instant start_time_;
   const uint64_t initial_downlink_bytes_;
   const uint64_t initial_policed_packets_;
+  Route previous_route_;
   SessionSummary summary_;
 };
 

@@ -1,0 +1,140 @@
+// Reports what a caller has received to the metrics and the control nodes.
+#include "relay/callers/caller_session.h"
+#include "relay/callers/caller_table.h"
+#include "relay/worker_context.h"
+
+namespace wovenline {
+namespace {
+
+// Bounds the events that one caller can cause.
+constexpr Duration kMinStatusChangeInterval = 1s;
+
+// Over a round trip. Later counts take a record of their own.
+constexpr Duration kFinalCountsTimeout = 500ms;
+// The diagnostics name an excess for this long.
+constexpr Duration kExcessLifetime = 5s;
+
+// A caller corrects its estimate of an outage afterwards, and the relay's counters must not decrease.
+void raise_packet_counts(ReceptionCounts& counts, const ReceptionCounts& other) {
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    counts.expected_packets[index] = std::max(counts.expected_packets[index], other.expected_packets[index]);
+    counts.on_time_packets[index] = std::max(counts.on_time_packets[index], other.on_time_packets[index]);
+  }
+}
+
+}  // namespace
+
+void CallerSession::record_heartbeat(bool starts_span) {
+  const Instant time = get_caller_time(heartbeat_.uptime_ms);
+  if (record_deadline_ != kNever) return;
+  if (!is_primary() || starts_span) finish_recording(SessionEnd::kMoved, time);
+  if (!is_primary()) return;
+  if (starts_span)
+    start_counting(heartbeat_.introduction ? heartbeat_.introduction->counted_quality : heartbeat_.quality);
+  count_quality(heartbeat_.quality);
+  if (heartbeat_.is_closed || !is_current()) return;
+  // The control nodes would take the end of an earlier session for the end of the participant's call.
+  const bool continues_call = heartbeat_.quality.failover_count > 0 || predecessor_ == Predecessor::kEnded ||
+                              (predecessor_ == Predecessor::kUnknown && heartbeat_.has_other_instance);
+  if (!recorder_) {
+    recorder_ = std::make_unique<SessionRecorder>(time, get_details());
+    has_reported_start_ = false;
+    reported_degradation_ = continues_call ? std::nullopt : std::optional(false);
+  }
+  if (continues_call && !std::exchange(has_reported_start_, true)) report_quality({.end = SessionEnd::kOngoing});
+  recorder_->record_state(time, get_details());
+  report_status_change();
+}
+
+void CallerSession::report_status_change() {
+  if (reported_degradation_ == is_degraded() || worker_.now < status_report_time_ + kMinStatusChangeInterval) return;
+  reported_degradation_ = is_degraded();
+  status_report_time_ = worker_.now;
+  worker_.shared.board.add_status_change(
+      {grant_.call_id, grant_.participant, is_degraded() ? heartbeat_.reason : StatusReason::kNone});
+}
+
+Instant CallerSession::get_caller_time(uint32_t uptime_ms) const {
+  return start_bounds_.is_known() ? std::min(start_bounds_.earliest + uptime_ms * 1ms, worker_.now) : worker_.now;
+}
+
+void CallerSession::await_final_counts(SessionEnd end) {
+  close_deadline_ = worker_.now + kSessionTimeout;
+  if (!recorder_ || record_deadline_ != kNever) return;
+  awaited_end_ = end;
+  record_deadline_ = worker_.now + kFinalCountsTimeout;
+  selected_link_->request_maintenance(record_deadline_);
+}
+
+void CallerSession::report_final_counts(const Detach& detach) {
+  if (is_primary()) count_quality(detach.quality);
+  heartbeat_.quality = detach.quality;
+  heartbeat_.quality.is_final = true;
+  heartbeat_.uptime_ms = detach.end_uptime_ms;
+  if (!recorder_) return report_quality({.end = final_end_});
+  finish_recording(final_end_, get_caller_time(detach.end_uptime_ms));
+}
+
+void CallerSession::finish_recording(SessionEnd end, Instant end_time) {
+  if (!recorder_) return;
+  if (record_deadline_ != kNever) {
+    end = awaited_end_;
+    end_time = std::exchange(record_deadline_, kNever) - kFinalCountsTimeout;
+  }
+  SessionSummary summary = recorder_->take_summary(end_time, get_details(), end);
+  summary.age_ms += (worker_.now - end_time) / 1ms;
+  report_quality(summary);
+  recorder_.reset();
+}
+
+void CallerSession::report_quality(const SessionSummary& summary) {
+  worker_.shared.board.add_quality_record({.call_id = grant_.call_id,
+                                           .participant = grant_.participant,
+                                           .counts = heartbeat_.quality,
+                                           .session = summary,
+                                           .instance_id = rank_.id,
+                                           .uptime_ms = heartbeat_.uptime_ms,
+
+                                           .omits_session = !recorder_});
+}
+
+void CallerSession::start_counting(const ReceptionCounts& counted_quality) {
+  if (std::exchange(participant_->counted_instance_id, rank_.id) != rank_.id) participant_->counted_quality = {};
+  raise_packet_counts(participant_->counted_quality, counted_quality);
+}
+
+void CallerSession::count_quality(const ReceptionCounts& quality) {
+  if (participant_->counted_instance_id != rank_.id) return;
+  const ReceptionCounts previous = participant_->counted_quality;
+  raise_packet_counts(participant_->counted_quality, quality);
+  parts_.callers.add_received_packets(previous, participant_->counted_quality);
+}
+
+CallerDetails CallerSession::get_details() const {
+  const LinkStatistics statistics = selected_link_->get_link().get_statistics();
+  // TCP hides the network's loss, and a datagram that waits for its window only seems lost.
+  const bool uses_tls = selected_link_->get_link().get_path().transport != Transport::kUdp;
+  uint64_t downlink_bytes = closed_link_bytes_;
+  for (const CallerLink* link : links_) downlink_bytes += link->get_link().get_statistics().sent_bytes;
+  return {.participant = grant_.participant,
+          .primary = is_primary(),
+          .degraded = is_degraded(),
+          .reason = heartbeat_.reason,
+          .route = route_,
+          .route_delay = route_delay_,
+          .rates_kbit_s = grant_.rates_kbit_s,
+          .uplink_layer_count = heartbeat_.uplink_layer_count,
+          .route_layer_count = service_.route_layer_count,
+          .downlink_layer_count =
+              count_fitting_layers(heartbeat_.peer_rates_kbit_s, selected_link_->get_policy().get_video_payload_rate()),
+          .policed_packets = policed_packets_,
+          .downlink_bytes = downlink_bytes,
+          .access_round_trip_time = statistics.round_trip_time,
+          .downlink_loss_fraction = uses_tls ? 0 : statistics.loss_fraction,
+          .quality = heartbeat_.quality,
+          .silence_duration = get_silence_duration(),
+          .reaches_peer = heartbeat_.reaches_peer,
+          .exceeds_ticket = worker_.now - excess_time_ < kExcessLifetime};
+}
+
+}  // namespace wovenline

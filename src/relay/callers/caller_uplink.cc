@@ -1,0 +1,63 @@
+// Polices the packets of a caller, and hands them to the forwarder.
+#include "relay/callers/caller_session.h"
+#include "relay/forwarder.h"
+#include "relay/worker_context.h"
+
+namespace wovenline {
+namespace {
+
+// The caller has new rates within this time.
+constexpr Duration kRateChangeTime = 2s;
+// A caller sends at most one echo probe per audio interval.
+constexpr double kMaxEchoesPerSecond = 50;
+
+}  // namespace
+
+bool CallerSession::may_send_while_not_current(Stream stream) const {
+  // A Detach can overtake the last audio and the last report.
+  if (state_ == State::kClosed) return final_end_ == SessionEnd::kClosed && participant_->current_session == nullptr;
+  // The instance may still prove to be the newest, and would not send its media again. Its report could close the call.
+  return is_candidate() && (stream == Stream::kAudio || (is_video(stream) && !start_bounds_.is_known()));
+}
+
+void CallerSession::handle_packet(CallerLink& link, Packet& packet) {
+  PacketHeader& header = packet.header;
+  if (!is_current() && !may_send_while_not_current(header.stream)) return;
+  if (header.call_id != grant_.call_id || header.sender != grant_.participant) {
+    return worker_.increment_counter(RelayCounter::kMalformedMessages);
+  }
+  if (header.stream == Stream::kRelay && packet.body.empty()) return echo_probe(link, packet);
+  if (is_second_copy(header)) return;
+  if (!participant_->policer.admit_packet(worker_.now, packet, grant_.rates_kbit_s)) {
+    ++policed_packets_;
+    if (worker_.now - rate_change_time_ > kRateChangeTime) excess_time_ = worker_.now;
+    if (header.stream == Stream::kAudio) audio_policing_time_ = worker_.now;
+
+    return worker_.increment_counter(RelayCounter::kPolicedPackets);
+  }
+  mark_active();
+  if (parts_.forwarder.drop_if_expired(header)) return announce_cpu_limit();
+  const bool is_video_packet = is_video(header.stream);
+  // A front spreads one video stream over several ranks.
+  if (!is_video_packet || !link.is_local())
+    header.rank = is_video_packet ? participant_->rank.get_video_rank() : participant_->rank.get_audio_rank();
+  if (!is_video_packet && !is_primary()) header.rank = get_copy_rank(header.rank);
+  // A primary's state describes the caller's selected egress, and not one that it probes.
+  const bool is_probe = header.is_duplicate && is_primary() && header.alternates.front() != peer_relays_.front();
+  if (is_primary()) header.is_duplicate = is_probe;
+  if (!is_probe) peer_relays_ = header.alternates;
+  const PathChoice result =
+      parts_.forwarder.route_from_caller(packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay));
+  // Audio and reports keep flowing while video is shed, so the state follows them.
+  if (is_video_packet || header.stream == Stream::kData || is_probe) return;
+  record_route(result);
+}
+
+void CallerSession::echo_probe(CallerLink& link, const Packet& packet) {
+  if (!participant_->echo_bucket.take_tokens(worker_.now, 1, kMaxEchoesPerSecond)) {
+    return worker_.increment_counter(RelayCounter::kPolicedPackets);
+  }
+  link.send_packet(packet, {.latest_departure = worker_.now + kControlMessageLifetime});
+}
+
+}  // namespace wovenline

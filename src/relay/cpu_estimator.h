@@ -1,0 +1,42 @@
+// Measures what one worker's work costs on this host, and the CPU that it gets.
+#pragma once
+
+#include "relay/load_meter.h"
+#include "relay/relay_status.h"
+
+namespace wovenline {
+
+class CpuEstimator {
+ public:
+  // A worker that is_shedding stays below its quota, so only its saturated samples show the supply.
+  void record_sample(const LoadSample& sample, bool is_shedding = false);
+  const CpuEstimate& get_estimate() const { return estimate_; }
+  // The work, in cores at the costs of cpu_work.h, that takes cores on this host at full batching.
+  double get_max_work(double cores) const { return (cores - get_pass_cores()) / estimate_.cost_factor; }
+  // The last sample got far more than the supply.
+  bool may_have_gained_supply() const { return may_have_gained_supply_; }
+
+ private:
+  // The longest interval of passes that leaves no backlog.
+  static constexpr CpuTime kFullBatchingInterval = 30ms;
+
+  double get_pass_cores() const { return pass_factor_ * (get_cpu_cost(CpuWork::kPass) / kFullBatchingInterval); }
+  double get_median_supply() const;
+  void measure_supply(const LoadSample& sample, Duration weight);
+  void fit_factors(const LoadSample& sample);
+
+  CpuEstimate estimate_;
+  // The cost of a pass differs between hosts independently of the others, and is most of the CPU time at a low load.
+  double pass_factor_ = 1;
+  // Smoothed shares of the time. work_ is by the costs of cpu_work.h.
+  double cpu_use_ = 0;
+  double load_ = 0;
+  double work_ = 0;
+  bool may_have_gained_supply_ = false;
+  // Of consecutive samples.
+  uint64_t stall_count_ = 0;
+  // Newest first.
+  std::array<double, 3> recent_supplies_{1, 1, 1};
+};
+
+}  // namespace wovenline

@@ -1,0 +1,64 @@
+#include "relay/packet_rate_budget.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace wovenline {
+namespace {
+
+// Fewer links are often lossy together by chance.
+constexpr uint32_t kMinCallerCount = 4;
+constexpr double kMinLossyShare = 0.85;
+// Loss at this share of max_rate_ does not depend on the rate.
+constexpr double kMaxRefutingShare = 0.6;
+// Between these shares of max_rate_ the limit stays. The rest is for the bursts of frames.
+constexpr double kRestoreShare = 0.7;
+constexpr double kShedShare = 0.85;
+constexpr int kLimitStep = kRanksPerLayer / 8;
+constexpr int kTrialLimitStep = kRanksPerLayer / 2;
+// For how long a limit or its refutation holds. Then max_rate_ grows by kRateGrowth per sample, which tests it again.
+constexpr Duration kEvidenceLifetime = 60s;
+constexpr double kRateGrowth = 1.02;
+// A limit that is this many times the rate of all flows is forgotten.
+constexpr double kMaxHeadroom = 2;
+
+bool are_nearly_all_lossy(const LinkLossCounts& links, uint32_t min_count) {
+  return links.active_count >= min_count && links.lossy_count >= kMinLossyShare * links.active_count;
+}
+
+}  // namespace
+
+void PacketRateBudget::record_sample(Instant now, const HostSample& sample) {
+  const bool is_lossy = are_nearly_all_lossy(sample.callers, kMinCallerCount) && are_nearly_all_lossy(sample.trunks, 1);
+  // One such sample can be an outage.
+  const bool was_lossy = std::exchange(was_lossy_, is_lossy);
+  if (now - refutation_time_ < kEvidenceLifetime) return;
+  if (!is_lossy) {
+    if (max_rate_) adjust_limit(now, sample.receive_rate);
+  } else if (limit_ > kAllAudioLimit) {
+    if (!was_lossy && !max_rate_) return;
+    // The repair of all links must end before the rate of the video that fits can be measured.
+    limit_ = kAllAudioLimit;
+    is_confirmed_ = std::exchange(max_rate_, sample.receive_rate).has_value();
+    loss_time_ = now;
+  } else if (now - loss_time_ >= 2 * kHostLossInterval && sample.receive_rate < kMaxRefutingShare * *max_rate_) {
+    limit_ = kNoPriorityLimit;
+    max_rate_.reset();
+    refutation_time_ = now;
+  }
+}
+
+void PacketRateBudget::adjust_limit(Instant now, double receive_rate) {
+  if (!is_confirmed_) {
+    if (limit_ == kNoPriorityLimit && now - loss_time_ >= kEvidenceLifetime) max_rate_.reset();
+    limit_ = std::min<int>(limit_ + kTrialLimitStep, kNoPriorityLimit);
+    return;
+  }
+  if (now - loss_time_ >= kEvidenceLifetime) *max_rate_ *= kRateGrowth;
+  const double share = receive_rate / std::max(*max_rate_, 1.0);
+  const int step = share < kRestoreShare ? kLimitStep : share > kShedShare ? -kLimitStep : 0;
+  limit_ = std::clamp<int>(limit_ + step, kAllAudioLimit, kNoPriorityLimit);
+  if (limit_ == kNoPriorityLimit && share * kMaxHeadroom < 1) max_rate_.reset();
+}
+
+}  // namespace wovenline

@@ -1,0 +1,82 @@
+#include "relay/cpu_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include "mesh/memory_mesh.h"
+#include "wire/caller_cost.h"
+
+namespace wovenline {
+namespace {
+
+// A worker with 1,000 passes a second, which gets supply_cores while it is runnable.
+LoadSample make_sample(double work_cores, double supply_cores, double pass_factor = 1, double work_factor = 1) {
+  LoadSample sample{.interval = kLoadSampleInterval, .pass_count = 50, .work = work_cores * kLoadSampleInterval};
+  const CpuTime cpu_time = pass_factor * sample.pass_count * get_cpu_cost(CpuWork::kPass) + work_factor * sample.work;
+  sample.cpu_time = std::chrono::round<Duration>(cpu_time);
+  sample.load = cpu_time / sample.interval / supply_cores;
+  return sample;
+}
+
+CpuEstimate record_samples(CpuEstimator& estimator, const LoadSample& sample, int count = 100) {
+  for (int index = 0; index < count; ++index) estimator.record_sample(sample);
+  return estimator.get_estimate();
+}
+
+TEST(CpuEstimatorTest, SupplyShowsCompetitionLongBeforeSaturation) {
+  CpuEstimator estimator;
+  EXPECT_NEAR(record_samples(estimator, make_sample(0.002, 0.05, 0.2)).supply_cores, 0.05, 0.01);
+  EXPECT_EQ(record_samples(estimator, make_sample(0.002, 1, 0.2)).supply_cores, 1);
+}
+
+TEST(CpuEstimatorTest, PauseOfAnIdleWorkerLeavesItsSupply) {
+  CpuEstimator estimator;
+  record_samples(estimator, {.interval = 100ms, .cpu_time = 300us, .load = 0.003});
+  EXPECT_EQ(record_samples(estimator, {.interval = 2s, .cpu_time = 300us, .load = 1}, 1).supply_cores, 1);
+}
+
+TEST(CpuEstimatorTest, CheapPassesAtALowLoadDoNotMakeCallersLookCheap) {
+  CpuEstimator estimator;
+  EXPECT_GT(record_samples(estimator, make_sample(0.01, 1, 0.2, 1)).cost_factor, 0.9);
+}
+
+TEST(CpuEstimatorTest, CostsFollowFastAndSlowHostsUnderLoad) {
+  for (const double factor : {0.4, 2.0}) {
+    CpuEstimator estimator;
+    record_samples(estimator, make_sample(0.01, 1, factor, factor));
+    const CpuEstimate estimate = record_samples(estimator, make_sample(0.3, 1, factor, factor));
+    EXPECT_NEAR(estimate.cost_factor, factor, 0.25 * factor);
+    EXPECT_NEAR(estimate.demand_cores, 0.3 * factor, 0.08 * factor);
+  }
+}
+
+// In audio callers.
+std::optional<uint64_t> report_capacity(const RelayConfig& config, const LoadSample& sample) {
+  MemoryMesh mesh({config});
+  for (size_t worker_index = 0; worker_index < config.worker_count; ++worker_index) {
+    for (int index = 0; index < 100; ++index) mesh.get_relay(1).record_load(worker_index, sample);
+  }
+  mesh.run_for(300ms);
+  const std::optional<uint64_t> capacity = mesh.get_relay(1).build_load_report().cpu_capacity;
+  return capacity ? std::optional(*capacity / estimate_caller_cost({64}, {64})) : std::nullopt;
+}
+
+TEST(CpuCapacityTest, DefaultFollowsTheWorkersTheQuotaAndTheCompetition) {
+  LoadSample sample = make_sample(0, 1, 0.2);
+  const double core_capacity = report_capacity({}, sample).value();
+  EXPECT_NEAR(core_capacity, 1200, 100);
+  EXPECT_NEAR(report_capacity({.worker_count = 4}, sample).value(), 4 * core_capacity, 4);
+  sample.allowed_cores = 0.125;
+  EXPECT_NEAR(report_capacity({.worker_count = 4}, sample).value(), core_capacity / 2, 10);
+  EXPECT_NEAR(report_capacity({}, make_sample(0, 0.05, 0.2)).value(), 0.05 * core_capacity, 10);
+}
+
+TEST(CpuCapacityTest, ConfiguredCapacityReplacesTheEstimate) {
+  EXPECT_EQ(report_capacity({.capacity_callers = 5000}, make_sample(0.1, 1)), std::nullopt);
+}
+
+TEST(CpuCapacityTest, TransitWorkReducesTheCapacity) {
+  EXPECT_NEAR(report_capacity({}, make_sample(0.6, 1)).value(), 340, 20);
+}
+
+}  // namespace
+}  // namespace wovenline

@@ -1,0 +1,104 @@
+// A caller with an unmetered network 0 and a metered network 1.
+#include <gtest/gtest.h>
+
+#include "mesh/memory_mesh.h"
+
+namespace wovenline {
+namespace {
+
+class TwoNetworksTest : public testing::Test {
+ protected:
+  TwoNetworksTest() {
+    mesh_.filter = [this](MemoryMesh::Datagram& datagram) {
+      const auto has_port = [&](int port) { return datagram.source.port == port || datagram.destination.port == port; };
+      if (has_port(caller_.address.port + MemoryMesh::kNetworkPortStep)) {
+        metered_times_.push_back(mesh_.get_time());
+        datagram.arrival_time += 25ms;
+      }
+      return is_first_network_up_ || !has_port(caller_.address.port);
+    };
+    caller_.payload_sizes = peer_.payload_sizes = {120, 600};
+    caller_.client->set_network(1, {.is_metered = true});
+    mesh_.run_for(5s);
+  }
+
+  // Of both directions, during the next duration.
+  size_t count_lost_packets(Layer layer, Duration duration) {
+    const size_t index = to_index(layer);
+    const std::array first_indexes{caller_.offered_counts[index], peer_.offered_counts[index]};
+    mesh_.run_for(duration + kDeliveryDeadline);
+    size_t lost_count = 0;
+    for (uint32_t offset = 0; offset < duration / 20ms; ++offset) {
+      lost_count += !peer_.deliveries[index].contains(first_indexes[0] + offset);
+      lost_count += !caller_.deliveries[index].contains(first_indexes[1] + offset);
+    }
+    return lost_count;
+  }
+
+  ClientStatistics get_statistics() const { return caller_.client->get_statistics(); }
+
+  MemoryMesh mesh_{std::vector<RelayConfig>(2)};
+  MemoryMesh::Caller& caller_ = mesh_.add_caller(mesh_.issue_ticket(5, 0, {1}, {2}));
+  MemoryMesh::Caller& peer_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, {2}, {1}));
+  bool is_first_network_up_ = true;
+  std::vector<Instant> metered_times_;
+};
+
+TEST_F(TwoNetworksTest, MeteredNetworkHasAtMostOneExchangeIn15Seconds) {
+  metered_times_.clear();
+  mesh_.run_for(65s);
+  ASSERT_FALSE(metered_times_.empty());
+  Instant exchange_time = metered_times_.front();
+  for (const Instant time : metered_times_) {
+    if (time - exchange_time >= 15s) exchange_time = time;
+    EXPECT_LT(time - exchange_time, 300ms);
+  }
+  is_first_network_up_ = false;
+  EXPECT_EQ(count_lost_packets(Layer::kAudio, 2s), 0);
+}
+
+TEST(DormantNetworkTest, LostHelloIsRepeatedWhileTheRadioIsAwake) {
+  MemoryMesh mesh{std::vector<RelayConfig>(1)};
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {1}));
+  const int metered_port = caller.address.port + MemoryMesh::kNetworkPortStep;
+  mesh.run_for(100ms);
+  int sent_count = 0;
+  int answer_count = 0;
+  mesh.filter = [&](MemoryMesh::Datagram& datagram) {
+    answer_count += datagram.destination.port == metered_port ? 1 : 0;
+    return datagram.source.port != metered_port || ++sent_count > 1;
+  };
+  caller.client->set_network(1, {.is_metered = true});
+  mesh.run_for(2s);
+  EXPECT_GT(answer_count, 0);
+}
+
+TEST_F(TwoNetworksTest, SilentFailureAndReturnOfTheFirstNetworkLoseNoAudio) {
+  for (const Duration outage : {1s, 20s}) {
+    is_first_network_up_ = false;
+    EXPECT_EQ(count_lost_packets(Layer::kAudio, outage), 0);
+    EXPECT_EQ(get_statistics().primary_network, 1);
+    is_first_network_up_ = true;
+    EXPECT_EQ(count_lost_packets(Layer::kAudio, 5s), 0);
+    EXPECT_EQ(get_statistics().primary_network, 0);
+  }
+  EXPECT_EQ(get_statistics().failover_count, 0);
+}
+
+TEST_F(TwoNetworksTest, RemovingANetworkLosesNoVideo) {
+  caller_.client->remove_network(mesh_.get_time(), 0);
+  EXPECT_EQ(count_lost_packets(Layer::kVideo0, 4s), 0);
+  EXPECT_EQ(get_statistics().primary_network, 1);
+}
+
+TEST_F(TwoNetworksTest, CallWithoutANetworkResumesWhenOneIsAdded) {
+  for (const NetworkId id : {0, 1}) caller_.client->remove_network(mesh_.get_time(), id);
+  mesh_.run_for(5s);
+  EXPECT_EQ(caller_.client->get_status_reason(), StatusReason::kNoRelay);
+  caller_.client->set_network(2, {});
+  mesh_.run_for(1s);
+  EXPECT_EQ(count_lost_packets(Layer::kAudio, 2s), 0);
+}
+
+}  // namespace
+}  // namespace wovenline

@@ -1,0 +1,94 @@
+// Freezes and key-frame requests after the loss of single video frames.
+#include <gtest/gtest.h>
+
+#include "mesh/memory_mesh.h"
+
+namespace wovenline {
+namespace {
+
+// The parameter tells whether the application marks its key frames.
+class VideoFreezeTest : public testing::TestWithParam<bool> {
+ protected:
+  VideoFreezeTest() {
+    mesh.run_for(2s);
+    send_key_frame();
+    send_frames(1s);
+  }
+
+  void send_frame(size_t packet_count, Duration age, bool is_key_frame) {
+    const ByteVector payload(400);
+    sender.client->send_frame(mesh.get_time(), Layer::kVideo0, std::vector<Bytes>(packet_count, payload), age,
+                              is_key_frame);
+    mesh.run_for(40ms);
+  }
+  void send_key_frame() { send_frame(GetParam() ? 2 : 8, {}, GetParam()); }
+  void lose_frame() { send_frame(2, kDeliveryDeadline, false); }
+  void send_frames(Duration duration) {
+    for (int64_t index = 0; index < duration / 40ms; ++index) send_frame(2, {}, false);
+  }
+
+  ptrdiff_t count_requests() const {
+    return std::ranges::count(sender.events, ClientEvent::Type::kKeyFrameRequested, &ClientEvent::type);
+  }
+
+  ReceptionCounts close_receiver() {
+    mesh.close_caller(receiver);
+    mesh.run_for(100ms);
+    return mesh.get_relay(2).build_load_report().ended_calls.at(0).counts;
+  }
+
+  MemoryMesh mesh{{{}, {}}};
+  MemoryMesh::Caller& sender = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}, 24h, {64, 300}));
+  MemoryMesh::Caller& receiver = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+};
+
+INSTANTIATE_TEST_SUITE_P(UnmarkedAndMarked, VideoFreezeTest, testing::Bool());
+
+TEST_P(VideoFreezeTest, LostFrameFreezesThePictureUntilTheNextKeyFrame) {
+  for (const Duration key_frame_delay : {200ms, 2000ms, 1000ms}) {
+    lose_frame();
+    send_frames(key_frame_delay);
+    send_key_frame();
+    send_frames(1s);
+  }
+  const ReceptionCounts counts = close_receiver();
+  EXPECT_EQ(counts.video_freeze_count, 2);
+  EXPECT_NEAR(counts.video_freeze_ms, 3120, 45);
+  EXPECT_EQ(counts.are_freezes_estimated, !GetParam());
+}
+
+TEST_P(VideoFreezeTest, KeyFrameIsRequestedOnceWhenTheGapIsFinal) {
+  for (int loss_index = 0; loss_index < 3; ++loss_index) {
+    lose_frame();
+    send_frames(80ms);
+  }
+  EXPECT_EQ(count_requests(), 0);
+  send_frames(200ms);
+  EXPECT_EQ(count_requests(), 1);
+  send_frames(2s);
+  EXPECT_EQ(count_requests(), 1);
+}
+
+TEST_P(VideoFreezeTest, KeyFrameThatFollowsTheGapNeedsNoRequest) {
+  lose_frame();
+  send_frames(200ms);
+  send_key_frame();
+  send_frames(1s);
+  EXPECT_EQ(count_requests(), 0);
+}
+
+TEST_P(VideoFreezeTest, LastFrameOfSlowVideoThatIsDisabledIsNoFreeze) {
+  for (Duration frame_interval = 1s; frame_interval < 1300ms; frame_interval += 30ms) {
+    mesh.run_for(frame_interval);
+    lose_frame();
+    sender.client->set_layer_paused(Layer::kVideo0, true);
+    mesh.run_for(2s);
+    sender.client->set_layer_paused(Layer::kVideo0, false);
+    send_key_frame();
+    send_frames(1s);
+  }
+  EXPECT_EQ(close_receiver().video_freeze_count, 0);
+}
+
+}  // namespace
+}  // namespace wovenline
