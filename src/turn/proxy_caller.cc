@@ -1,0 +1,234 @@
+#include "turn/proxy_caller.h"
+
+#include "client/reception_summary.h"
+#include "flow/outgoing_flow.h"
+#include "relay/worker.h"
+#include "wire/peer_messages.h"
+
+namespace wovenline {
+namespace {
+
+// The longest that StatusMonitor allows.
+constexpr Duration kStatusUpdateInterval = 50ms;
+constexpr Duration kHeartbeatInterval = 500ms;
+// Shaped video keeps this much of its deadline for the queues of the trunks.
+constexpr Duration kTrunkQueueAllowance = 60ms;
+// A shorter queue would not hold one frame.
+constexpr Duration kMinShaperDelay = 50ms;
+
+bool is_sender_report(Bytes payload) { return is_rtp_or_rtcp(payload) && payload[1] == 200; }
+
+}  // namespace
+
+ProxyCaller::ProxyCaller(Worker& worker, const TurnGrant& grant, InstanceId id, const SessionKeys& keys,
+                         Listener& listener)
+    : CallerLink(worker, worker.connections, worker.callers,
+                 {grant.grant, GrantSeal(grant.sealed_grant), id, worker.now}, keys, {}, kTurnAccessAllowance),
+      listener_(&listener),
+      context_{.ticket = {.call_id = grant.grant.call_id,
+                          .participant = grant.grant.participant,
+                          .end_to_end_key = grant.terms.end_to_end_key,
+                          .peer_relays = grant.terms.peer_relays},
+               .entropy = worker.shared.entropy,
+               .random = Random(id),
+               // It refuses packets with an earlier stamp, and a TURN peer's stamps include the allowance.
+               .now = worker.now - (grant.terms.peer_uses_turn ? kTurnAccessAllowance : 0ms),
+               .instance = {.id = id},
+               .relays = {worker.shared.config.self.id}},
+      cipher_(grant.terms.end_to_end_key, grant.grant.call_id, grant.grant.participant),
+      classifier_(grant.terms.audio_payload_types) {
+  is_local_ = true;
+  for (const RelayId relay : grant.terms.relays) {
+    if (!context_.relays.contains(relay)) context_.relays.push_back(relay);
+  }
+  context_.heartbeat.is_assigned_elsewhere = context_.relays.front() != grant.terms.relays.front();
+}
+
+ProxyCaller& ProxyCaller::attach_caller(Worker& worker, const TurnGrant& grant, uint32_t failover_count,
+                                        Listener& listener) {
+  EntropySource& entropy = worker.shared.entropy;
+  // Nobody has this key, so no datagram reaches the link.
+  SessionKeys keys{.local_id = worker.connections.allocate_id()};
+  entropy.fill_bytes(keys.receive_key);
+  const auto id = std::max<InstanceId>(entropy.draw_integer(), 1);
+  std::unique_ptr<ProxyCaller> owner(new ProxyCaller(worker, grant, id, keys, listener));
+  ProxyCaller& caller = *owner;
+  caller.context_.counted_quality.failover_count = failover_count;
+  worker.connections.add_connection(std::move(owner));
+  return caller;
+}
+
+void ProxyCaller::detach_caller(bool is_hang_up) {
+  context_.now = worker_.now;
+  if (presence_.is_primary && (is_hang_up || context_.has_ended)) {
+    update_heartbeat_reception(context_, peer_, receiver_, status_);
+    Detach detach{
+        .quality = context_.heartbeat.quality, .end = InstanceEnd::kClosed, .end_uptime_ms = context_.get_uptime_ms()};
+    if (!std::exchange(context_.has_ended, true)) {
+      send_report();
+      std::copy_n(sent_counts_.begin(), kLayerCount, detach.hang_up.emplace().sent_counts.begin());
+    }
+    get_session().handle_message(*this, detach);
+  }
+  listener_ = nullptr;
+  close_connection(0s);
+}
+
+void ProxyCaller::handle_close() {
+  CallerLink::handle_close();
+  if (listener_ != nullptr) std::exchange(listener_, nullptr)->handle_caller_close();
+}
+
+void ProxyCaller::prefetch_send_state() const {
+  prefetch_bytes(&context_, reinterpret_cast<const char*>(&notice_) - reinterpret_cast<const char*>(&context_));
+  prefetch_object(get_session());
+  cipher_.prefetch_key();
+}
+
+void ProxyCaller::set_presence(const Presence& presence) {
+  context_.now = worker_.now;
+  const Presence previous = std::exchange(presence_, presence);
+  if (presence != previous || context_.heartbeat.sequence == 0) send_heartbeat();
+  // It precedes the first payload, so that the peer's answer comes to this relay.
+  if (presence.sends_reports && !previous.sends_reports) send_report();
+}
+
+void ProxyCaller::send_message(const DownlinkMessage& message) {
+  if (const auto* notice = std::get_if<RelayNotice>(&message)) notice_ = *notice;
+  if (const auto* predecessor = std::get_if<PredecessorState>(&message))
+    context_.predecessor_id = predecessor->instance_id;
+  if (!std::holds_alternative<CallEnded>(message)) return;
+  context_.has_ended = true;
+  listener_->request_poll();
+}
+
+bool ProxyCaller::send_compressed_packet(Packet& packet, const MessageOptions& /*options*/) {
+  context_.now = worker_.now;
+  if (packet.header.stream == Stream::kAudio && packet.body.empty()) {
+    peer_.record_duplicate(packet.header);
+  } else if (const std::optional<PacketArrival> arrival = receiver_.receive_packet(packet)) {
+    if (packet.header.stream != Stream::kData) peer_.record_arrival(packet.header, *arrival);
+    listener_->request_poll();
+  }
+  return true;
+}
+
+Bytes ProxyCaller::pop_payload(ClientSink& sink) {
+  context_.now = worker_.now;
+  while (const std::optional<ReceivedPacket> packet = receiver_.pop_packet()) {
+    if (sink.set_deadline(context_.now, packet->latest_handoff_time - kTurnAccessAllowance)) return packet->payload;
+    receiver_.discard_popped_packet();
+  }
+  sink.clear_deadline();
+  return {};
+}
+
+void ProxyCaller::send_payload(Instant arrival_time, Bytes payload) {
+  const Instant now = context_.now = worker_.now;
+  // The client measures its round trip by these, and would retransmit what is still in the queue.
+  const bool follows_video = is_sender_report(payload) && shaper_.has_backlog();
+  if (!follows_video &&
+      classifier_.select_layer(now, payload, get_session().get_grant().rates_kbit_s[0]) == Layer::kAudio) {
+    audio_time_ = now;
+    seal_and_send(arrival_time, Stream::kAudio, payload);
+  } else if (shaper_.can_send(now)) {
+    seal_and_send(arrival_time, Stream::kVideo0, payload);
+  } else {
+    skip_video(shaper_.push_packet(arrival_time, payload));
+    listener_->request_poll();
+  }
+}
+
+// The peer counts the packets as missed.
+void ProxyCaller::skip_video(size_t packet_count) {
+  sent_counts_[to_index(Layer::kVideo0)] += packet_count;
+  worker_.counters[static_cast<size_t>(RelayCounter::kShedPackets)] += packet_count;
+}
+
+void ProxyCaller::seal_and_send(Instant arrival_time, Stream stream, Bytes payload) {
+  const Instant origin = get_sender_origin(context_.start_time);
+  Packet packet{{.stream = stream,
+                 .sender = context_.ticket.participant,
+                 .call_id = context_.ticket.call_id,
+                 .epoch = context_.instance.id,
+                 .sequence = static_cast<uint16_t>(++sent_counts_[static_cast<size_t>(stream)]),
+                 .delay_ahead = kClockErrorAllowance,
+                 .alternates = peer_.get_relays()}};
+  PacketHeader& header = packet.header;
+  if (stream != Stream::kReport) header.delay_ahead += peer_.get_report().access_round_trip_time;
+  if (is_video(stream)) header.rank = shaper_.record_sent_packet(context_.now, payload.size());
+  // The sender's clock is the relay's own, so their offset is exact.
+  header.translation.emplace().add_link(origin.time_since_epoch(), 0us, 0us);
+  const Duration sender_time = stamp_packet(origin, arrival_time - kTurnAccessAllowance, header);
+  SealedBodyBuffer buffer;
+  packet.body = seal_packet(cipher_, header, sender_time, payload, buffer,
+                            peer_.select_recipient(stream, peer_.get_primary_relay()));
+  get_session().handle_packet(*this, packet);
+  // The session learns the limit of the route from these packets.
+  if (!is_video(stream)) update_shaper();
+}
+
+void ProxyCaller::update_shaper() {
+  const PeerReport& report = peer_.get_report();
+  const Duration slack = kDeliveryDeadline - kTurnAccessAllowance - notice_.route_delay - report.access_round_trip_time;
+  shaper_.set_limits(sum_video_rates(get_session().get_grant().rates_kbit_s), get_session().get_priority_limit(),
+                     decode_rate_limit(report.downlink_video_limit),
+                     std::max(slack - kTrunkQueueAllowance, kMinShaperDelay));
+}
+
+Instant ProxyCaller::poll() {
+  const Instant now = context_.now = worker_.now;
+  skip_video(shaper_.drop_expired(now));
+  while (const auto packet = shaper_.pop_packet(now))
+    seal_and_send(packet->arrival_time, Stream::kVideo0, packet->payload);
+  if (!presence_.is_primary) return shaper_.get_next_timeout();
+  // Most updates share the poll of a packet, whose state is in the cache already.
+  if (now - status_time_ >= kStatusUpdateInterval / 2) update_status();
+  return std::min(shaper_.get_next_timeout(), status_time_ + kStatusUpdateInterval);
+}
+
+void ProxyCaller::update_status() {
+  const Instant now = status_time_ = context_.now;
+  const AccessView access{.notice = presence_.is_client_silent ? nullptr : &notice_,
+                          .uplink_cost = kTurnAccessAllowance};
+  status_.update_status(now, access, peer_.get_report().closed ? std::optional(StatusReason::kCallEnded) : std::nullopt,
+                        kNever);
+  if (is_report_due()) send_report();
+  if (now - heartbeat_time_ >= kHeartbeatInterval || status_.get_reason() != context_.heartbeat.reason)
+    send_heartbeat();
+}
+
+bool ProxyCaller::is_report_due() const {
+  const Instant mute_time = audio_time_ + kMuteTime;
+  return presence_.sends_reports && (context_.now - report_time_ >= kReportInterval - kStatusUpdateInterval / 2 ||
+                                     (report_time_ < mute_time && mute_time <= context_.now));
+}
+
+void ProxyCaller::send_report() {
+  report_time_ = context_.now;
+  PeerReport report = start_peer_report(context_, peer_, receiver_, status_);
+  report.relays = context_.relays;
+  report.egresses = {peer_.get_primary_relay()};
+  report.receipts = peer_.list_receipts();
+  report.audio_loss = peer_.find_audio_loss();
+  report.call_shed = notice_.service.is_call_shed();
+  report.rates_kbit_s = get_session().get_grant().rates_kbit_s;
+  report.access_round_trip_time = kTurnAccessAllowance;
+  std::copy_n(sent_counts_.begin(), kLayerCount, report.sent_counts.begin());
+  MessageBuffer buffer;
+  seal_and_send(context_.now, Stream::kReport, encode_message(PeerMessage{report}, buffer));
+}
+
+void ProxyCaller::send_heartbeat() {
+  heartbeat_time_ = context_.now;
+  update_heartbeat_reception(context_, peer_, receiver_, status_);
+  ++context_.heartbeat.sequence;
+  CallerHeartbeat heartbeat = context_.heartbeat;
+  heartbeat.primary = presence_.is_primary;
+  heartbeat.role = presence_.is_primary ? PathRole::kActive : PathRole::kStandby;
+  heartbeat.uptime_ms = context_.get_uptime_ms();
+  if (presence_.is_client_silent && heartbeat.reason == StatusReason::kNone) heartbeat.reason = StatusReason::kNoRelay;
+  get_session().handle_message(*this, heartbeat);
+}
+
+}  // namespace wovenline

@@ -1,0 +1,94 @@
+// Plays the caller's part for a TURN client inside its relay. It is one instance of the participant, and the local link
+// of an ordinary CallerSession, which polices, routes and records it.
+#pragma once
+
+#include "client/status_monitor.h"
+#include "flow/bundle_classifier.h"
+#include "relay/callers/caller_link.h"
+#include "turn/client_sink.h"
+#include "turn/video_shaper.h"
+#include "wire/turn_credential.h"
+
+namespace wovenline {
+
+struct Worker;
+
+// The part of the deadline that is set aside for the link between a TURN client and its relay, in each direction.
+inline constexpr Duration kTurnAccessAllowance = 20ms;
+
+class ProxyCaller final : public CallerLink {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // See CallerLink::intercept_packet.
+    virtual bool intercept_packet(const Packet& packet) = 0;
+    // pop_payload has a result, or has_ended has become true.
+    virtual void request_poll() = 0;
+    // The relay has closed the link, and will destroy it.
+    virtual void handle_caller_close() = 0;
+  };
+
+  // How the participant appears to others.
+  struct Presence {
+    // To the control nodes, this relay is its primary.
+    bool is_primary = false;
+    // The peer gets reports, and therefore sends to this relay.
+    bool sends_reports = false;
+    // The client has stopped sending.
+    bool is_client_silent = false;
+
+    bool operator==(const Presence&) const = default;
+  };
+
+  // The worker's ConnectionTable owns the result. listener is used until detach_caller or handle_caller_close.
+  static ProxyCaller& attach_caller(Worker& worker, const TurnGrant& grant, uint32_t failover_count,
+                                    Listener& listener);
+  // With is_hang_up, the peer and the control nodes learn that the participant has left. No other call follows.
+  void detach_caller(bool is_hang_up);
+
+  void prefetch_send_state() const;
+  void set_presence(const Presence& presence);
+  // arrival_time is when the relay received payload, which has 1 to kMaxPayloadSize bytes.
+  void send_payload(Instant arrival_time, Bytes payload);
+  // The next payload of the peer that is provably within its deadline, or an empty one. It sets sink's deadline.
+  Bytes pop_payload(ClientSink& sink);
+  // Returns the next timeout.
+  Instant poll();
+  // The backend has deleted the call.
+  bool has_ended() const { return context_.has_ended; }
+
+ private:
+  ProxyCaller(Worker& worker, const TurnGrant& grant, InstanceId id, const SessionKeys& keys, Listener& listener);
+
+  void send_message(const DownlinkMessage& message) override;
+  bool send_compressed_packet(Packet& packet, const MessageOptions& options) override;
+  bool intercept_packet(const Packet& packet) override { return listener_->intercept_packet(packet); }
+  void handle_close() override;
+
+  void seal_and_send(Instant arrival_time, Stream stream, Bytes payload);
+  void skip_video(size_t packet_count);
+  void update_status();
+  void update_shaper();
+  bool is_report_due() const;
+  void send_report();
+  void send_heartbeat();
+
+  Listener* listener_;
+  CallContext context_;
+  FlowCipher cipher_;
+  std::array<uint32_t, kSealedStreamCount> sent_counts_{};
+  BundleClassifier classifier_;
+  VideoShaper shaper_;
+  Presence presence_;
+  Instant audio_time_ = kDistantPast;
+  Instant status_time_ = kDistantPast;
+  Instant report_time_ = kDistantPast;
+  Instant heartbeat_time_ = kDistantPast;
+  RelayNotice notice_;
+  PeerTracker peer_{context_};
+  FlowReceiver receiver_{context_};
+  StatusMonitor status_{peer_, receiver_.get_monitor(), receiver_.get_proof_monitor()};
+};
+
+}  // namespace wovenline

@@ -1,0 +1,93 @@
+// One TURN participant at one relay: its allocations, and the caller that the relay plays for it. See docs/turn.md.
+#pragma once
+
+#include <list>
+
+#include "common/token_bucket.h"
+#include "turn/ice_pair_selector.h"
+#include "turn/proxy_caller.h"
+#include "turn/sibling_relay.h"
+
+namespace wovenline {
+
+class TurnSession final : ProxyCaller::Listener {
+ public:
+  // The session adds itself to poll_queue when it needs a poll before its timeout.
+  TurnSession(Worker& worker, TurnGrant grant, std::vector<TurnSession*>& poll_queue);
+
+  // The session has fewer than kMaxAllocationsPerSession.
+  TurnAllocation& add_allocation(const NetworkPath& path, bool is_ipv4);
+  // is_released is false if the allocation has expired. The release of the last one is a hang-up.
+  void remove_allocation(const TurnAllocation& allocation, bool is_released);
+  // Only the other participant is reachable. An SDK has no relayed address, so any address stands for it.
+  bool is_peer_ip(const IpAddress& ip) const;
+  bool is_peer_address(const SocketAddress& address) const;
+  void record_permission(const TurnAllocation& allocation, SocketAddress peer);
+  void receive_payload(TurnAllocation& allocation, const SocketAddress& peer, Bytes payload, Instant arrival_time);
+
+  // Returns the next timeout, or nullopt if the session has ended.
+  std::optional<Instant> poll(ClientSink& sink);
+  const Grant& get_grant() const { return grant_.grant; }
+  const std::list<TurnAllocation>& get_allocations() const { return allocations_; }
+
+  // For the owner.
+  uint32_t slot_index = 0;
+  TokenBucket request_bucket;
+  void request_poll() override;
+
+ private:
+  enum class State : uint8_t {
+    // The sibling serves the client. This relay passes the peer's packets on to it, and drops the client's checks.
+    kStandby,
+    // The sibling has failed or drains. This relay delivers, and offers the client a candidate pair.
+    kTakingOver,
+    kServing,
+  };
+
+  bool intercept_packet(const Packet& packet) override;
+  void handle_caller_close() override;
+
+  void enter_state(State state);
+  void update_state();
+  void update_presence();
+  // These two are for kStandby. header is that of a packet of the peer.
+  bool accepts_check();
+  bool needs_takeover(const PacketHeader& header);
+  void deliver_payload(Bytes payload, DatagramSink& sink);
+  void store_peer_check(const StunMessage& check, Bytes bytes);
+  void send_on_pair(const IcePair& pair, Bytes payload, DatagramSink& sink);
+  void send_periodic_messages(DatagramSink& sink);
+
+  Worker& worker_;
+  std::vector<TurnSession*>& poll_queue_;
+  bool is_queued_ = false;
+  State state_ = State::kStandby;
+  // Each change to or from kStandby starts a new instance. Null after the relay has closed it.
+  ProxyCaller* caller_ = nullptr;
+  const RelayedAddresses addresses_;
+  // Of the client's last payload that this instance has sent on.
+  Instant payload_time_ = kDistantPast;
+  Instant update_time_ = kDistantPast;
+  bool has_delivered_ = false;
+  IcePairSelector pairs_;
+
+  const TurnGrant grant_;
+  // This relay's index in TurnTerms::relays.
+  const size_t relay_index_;
+  SiblingRelay sibling_;
+  std::list<TurnAllocation> allocations_;
+  size_t next_allocation_index_ = 0;
+  bool was_released_ = false;
+  // Set inside the relay's packet path, and applied by poll.
+  std::optional<State> next_state_;
+  Instant state_time_;
+  bool has_served_ = false;
+  // See ServingNotice.
+  ByteVector peer_check_;
+  // Since when the client has sent checks to this standby while the sibling was not serving.
+  Instant unanswered_check_time_ = kNever;
+  Instant notice_time_ = kDistantPast;
+  Instant keepalive_time_ = kDistantPast;
+};
+
+}  // namespace wovenline

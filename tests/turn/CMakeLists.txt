@@ -1,0 +1,2 @@
+wovenline_add_tests(turn unit wovenline_turn_mesh wovenline_control)
+wovenline_add_python_tests(TurnClientsTest turn_clients_test.py PROCESSORS 2)
