@@ -43,10 +43,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A trunk of {{ $labels.instance }} lacks capacity and sheds media."}
       - alert: WovenlineClockUncertain
-        expr: wovenline_relay_clock_uncertainty_seconds > 0.05
+        expr: wovenline_relay_clock_uncertainty_seconds > 0.05 or wovenline_relay_clock_condition{condition=~"contradicted|wrong_rate"} == 1
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The clock of {{ $labels.instance }} costs over 50 ms of the deadline."}
+        annotations: {summary: "The clock of {{ $labels.instance }} is wrong, or costs over 50 ms of the deadline."}
       - alert: WovenlineNoControlLeader
         expr: (sum(wovenline_control_is_leader) or vector(0)) == 0
         for: 1m
@@ -65,6 +65,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The disk or etcd quota of {{ $labels.instance }} is nearly full."}
+      - alert: WovenlineCallRecordsUnwritten
+        expr: wovenline_control_has_call_record_problem == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write its call records."}
+      - alert: WovenlineLimitReached
+        expr: increase(wovenline_limit_overflows_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has reached the limit {{ $labels.limit }}."}
       - alert: WovenlineCallsRefused
         expr: sum(rate(wovenline_control_responses_total{status="429"}[2m])) > 0
         for: 5m

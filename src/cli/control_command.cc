@@ -49,7 +49,7 @@ void register_control_command(Command root) {
       return 0;
     }
     // The constructor loads the TLS files.
-    const HttpClient client(make_peer_client_config(config));
+    const HttpClient client({.tls = config.tls.value_or(TlsFiles())});
     if (const auto url = HttpUrl::parse_text(config.get_own_node().url); url && config.tls) {
       check_certificate(config.tls->certificate_file, url->host);
     }

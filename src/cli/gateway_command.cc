@@ -12,6 +12,7 @@ void register_gateway_command(Command root) {
   struct Arguments {
     std::string ticket_file;
     std::string bind_ip;
+    std::string metered_bind_ip;
     std::vector<std::string> send_addresses;
     std::vector<std::string> receive_addresses;
     std::string webrtc_address;
@@ -23,6 +24,8 @@ void register_gateway_command(Command root) {
       root.add_subcommand("gateway", "Join a call on behalf of RTP tools such as ffmpeg, or of a browser");
   command.add_required_option("--ticket-file", arguments->ticket_file, "A file that holds this participant's ticket");
   command.add_option("--bind", arguments->bind_ip, "The local IP address used toward relays");
+  command.add_option("--bind-metered", arguments->metered_bind_ip,
+                     "The local IP address of a second network, which carries media only while the first cannot");
   command.add_option("--send", arguments->send_addresses,
                      "LAYER=IP:PORT: UDP datagrams that arrive here go to the other participant. LAYER is audio or "
                      "video0 to video2");
@@ -41,6 +44,9 @@ void register_gateway_command(Command root) {
                          parse_layer_addresses("--send", arguments->send_addresses),
                          parse_layer_addresses("--receive", arguments->receive_addresses)};
     config.uses_system_clock = arguments->uses_system_clock;
+    config.metered_bind_ip = arguments->metered_bind_ip;
+    if (!config.metered_bind_ip.empty() && !IpAddress::parse_text(config.metered_bind_ip))
+      throw InputError("--bind-metered " + config.metered_bind_ip + " is not an IPv4 or IPv6 address");
     if (arguments->webrtc_address.empty() != arguments->audio_payload_types.empty()) {
       throw InputError("--webrtc and --audio-payload-types must be given together");
     }

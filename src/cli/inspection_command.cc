@@ -1,4 +1,4 @@
-// `status`, `links`, `routes` and `call`.
+// `status`, `links`, `routes`, `call` and `policy`.
 #include <iostream>
 #include <memory>
 
@@ -6,6 +6,7 @@
 #include "common/input_error.h"
 #include "runtime/operator/call_view.h"
 #include "runtime/operator/mesh_views.h"
+#include "runtime/operator/policy_view.h"
 
 namespace wovenline {
 namespace {
@@ -19,6 +20,10 @@ struct ViewArguments {
   ViewFilter filter;
   std::string call_id;
   std::vector<std::string> record_paths;
+  // The target of a policy rule, and its price.
+  std::string target_kind;
+  std::vector<std::string> target_names;
+  uint32_t price = 0;
 };
 
 using ViewFetcher = std::function<json(ControlClient&, const ViewArguments&)>;
@@ -65,6 +70,36 @@ void register_filtered_view(Command command, json (*fetch_view)(ControlClient&, 
   command.add_flag("--relays", arguments->filter.by_relay, "Show relays instead of regions");
 }
 
+// An empty kind is read from the command line.
+void register_policy_change(Command command, const std::string& kind, const std::string& key,
+                            std::optional<bool> flag) {
+  const auto arguments = register_view(
+      command,
+      [key, flag](ControlClient& client, const ViewArguments& given) {
+        return change_policy_rule(client, given.target_kind, given.target_names,
+                                  {{key, flag ? json(*flag) : json(given.price)}});
+      },
+      print_policy_view);
+  arguments->target_kind = kind;
+  if (kind.empty()) command.add_required_option("kind", arguments->target_kind, "relay, region or link");
+  if (!flag) command.add_required_option("price", arguments->price, "An integer; a link without a rule costs 100");
+  command.add_required_option("names", arguments->target_names, "A relay, a region, or the two regions of a link");
+}
+
+void register_policy_commands(Command policy) {
+  register_view(
+      policy, [](ControlClient& client, const ViewArguments&) { return client.fetch_json("/v1/policy"); },
+      print_policy_view);
+  register_policy_change(policy.add_subcommand("drain", "Move calls off a relay, a region or a link"), "", "drain",
+                         true);
+  register_policy_change(policy.add_subcommand("undrain", "End such a drain"), "", "drain", false);
+  register_policy_change(policy.add_subcommand("deny-transit", "Keep the calls of other regions out of a region"),
+                         "region", "transit", false);
+  register_policy_change(policy.add_subcommand("allow-transit", "Undo deny-transit"), "region", "transit", true);
+  register_policy_change(policy.add_subcommand("price", "Set the price of the link between two regions"), "link",
+                         "price", std::nullopt);
+}
+
 }  // namespace
 
 void register_inspection_command(Command root) {
@@ -75,6 +110,7 @@ void register_inspection_command(Command root) {
                          fetch_links_view, print_links_view);
   register_filtered_view(root.add_subcommand("routes", "Show the paths that carry flows"), fetch_routes_view,
                          print_routes_view);
+  register_policy_commands(root.add_subcommand("policy", "Show or change the traffic policy"));
   Command call = root.add_subcommand("call", "Show a live or ended call: its paths, its quality and what degraded it");
   const auto arguments = register_view(
       call, [](ControlClient& client, const ViewArguments& given) { return fetch_call_view(client, given.call_id); },

@@ -37,8 +37,9 @@ int run_search(SearchArguments& arguments) {
   if (arguments.adds_clock_faults) options.clock_faults = ClockFaultKind::kReported;
   if (arguments.has_false_reports) options.clock_faults = ClockFaultKind::kUnreported;
   if (!arguments.scenario_path.empty()) {
-    if (options.clock_faults != ClockFaultKind::kNone || options.adds_cpu_faults)
-      throw InputError("--scenario excludes --clock-faults, --unreported-clock-faults and --cpu-faults");
+    if (options.clock_faults != ClockFaultKind::kNone || options.adds_cpu_faults || options.has_many_workers)
+      throw InputError(
+          "--scenario excludes --clock-faults, --unreported-clock-faults, --cpu-faults and --many-workers");
     options.scenario_path = arguments.scenario_path;
   }
   options.thread_count = arguments.thread_count;
@@ -65,6 +66,8 @@ void register_search_faults_command(Command root) {
       "Add restarts with wrong wall clocks whose kernels claim to be synchronized, in place of --clock-faults");
   command.add_flag("--cpu-faults", arguments->options.adds_cpu_faults,
                    "Add stalls, CPU limits and pauses of all relays to each scenario");
+  command.add_flag("--many-workers", arguments->options.has_many_workers,
+                   "Give each relay 8 to 32 workers, and add stalls of one worker and hosts' packet limits");
   command.set_action([arguments] { return run_search(*arguments); });
 }
 

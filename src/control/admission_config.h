@@ -29,6 +29,9 @@ struct AdmissionConfig {
   // The ended calls whose quality records are kept, at about 400 bytes each.
   size_t max_quality_records = 250'000;
   std::vector<ConfiguredLink> links;
+
+  // A relay that nothing has reached for this long leaves the directory.
+  Duration get_relay_expiry_timeout() const { return 10 * idle_timeout; }
 };
 
 }  // namespace wovenline

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/limit_counter.h"
 #include "control/capacity_planner.h"
 #include "control/idle_evidence.h"
+#include "control/relay_membership.h"
 #include "control/relay_outbox.h"
+#include "control/released_calls.h"
 #include "control/request_validation.h"
 
 namespace wovenline {
@@ -16,10 +19,14 @@ constexpr size_t kMaxOpenBatchSize = 1 << 20;
 constexpr size_t kMaxWaitingRequests = 32'768;
 // Every call is examined this many times per idle timeout.
 constexpr int kSweepsPerIdleTimeout = 4;
+// Released calls are kept for hours, so they are examined less often.
+constexpr size_t kSweepsPerPurge = 64;
 // Bounds one poll's work after a stall.
 constexpr size_t kMaxShardsPerPoll = kShardCount / 4;
 // A stopped relay is out of contact by then. A node that forwards a request waits at least 3.2 s.
 constexpr Duration kMaxRemovalWaitTime = 2800ms;
+
+const LimitCounter kBacklogLimit("unstored_requests", "API requests get 503, because etcd does not keep up");
 
 CallReply make_unavailable_reply(std::string code, std::string message) {
   return make_error_reply(CallOutcome::kUnavailable, std::move(code), std::move(message));
@@ -71,8 +78,9 @@ class AdmissionService::Implementation {
       : config(initial_config),
         entropy(entropy_source),
         quality_store(config.max_quality_records),
-        call_histories(now),
+        call_histories(now, config.max_calls),
         ledger(make_empty_ledger()),
+        membership(config, ledger, registry),
         planner(config, ledger, registry, now) {}
 
   Ledger make_empty_ledger() {
@@ -92,6 +100,7 @@ class AdmissionService::Implementation {
     if (!leader_since) {
       callback(make_unavailable_reply("not_leader", "this control node is not the leader"));
     } else if (is_overloaded()) {
+      kBacklogLimit.record_overflow();
       callback(make_unavailable_reply("overloaded", "too many requests are waiting for the store"));
     }
     return leader_since && !is_overloaded();
@@ -122,6 +131,8 @@ class AdmissionService::Implementation {
     const CallEntry* entry = ledger.get_calls().find_by_name(request.call_name);
     if (request.method == CallMethod::kDelete) {
       if (entry != nullptr) release_call(*entry);
+      if (const CallEntry* released = ledger.get_released_calls().find_by_name(request.call_name))
+        ledger.delete_call(*released);
       return {.outcome = CallOutcome::kDeleted};
     }
     if (entry == nullptr) {
@@ -142,7 +153,8 @@ class AdmissionService::Implementation {
 
   // Relays check a ticket by their own time, so this node's clock counts only if it is not behind theirs.
   MeshTime correct_wall_time(Instant now, MeshTime wall_time) {
-    if (!relay_time || now - relay_sample_time >= kLoadReportInterval) {
+    if (now - relay_sample_time >= kLoadReportInterval || sampled_change_count != registry.get_change_count()) {
+      sampled_change_count = registry.get_change_count();
       relay_time = registry.estimate_ticket_time(now);
       relay_sample_time = now;
     }
@@ -204,7 +216,17 @@ class AdmissionService::Implementation {
         return make_error_reply(CallOutcome::kInvalid, "invalid_request",
                                 "participants[" + std::to_string(index) + "].max_access_asymmetry_ms cannot change");
       }
-      change.apply_to(participant->rates_kbit_s);
+      if (change.turn_audio_types && *change.turn_audio_types != participant->turn_audio_types) {
+        return make_error_reply(
+            CallOutcome::kInvalid, "invalid_request",
+            "participants[" + std::to_string(index) + "].transport and audio_payload_types cannot change");
+      }
+      change.apply_to(*participant);
+      if (participant->rates_kbit_s[1] > kMaxVideoKbitS) {
+        return make_error_reply(CallOutcome::kInvalid, "invalid_request",
+                                "participants[" + std::to_string(index) + "].video_kbit_s must sum to at most " +
+                                    std::to_string(kMaxVideoKbitS));
+      }
     }
     renew_grants(wall_time, record);
     if (record.participants == current.participants) {
@@ -237,33 +259,10 @@ class AdmissionService::Implementation {
     ledger.delete_call(entry);
   }
 
-  // For removals that this node has missed, or whose relay was not in the directory.
-  void forget_unlisted_relays(Instant now) {
-    for (const RelayId id : std::set(registry.get_reached_relays())) {
-      if (!ledger.get_directory()->contains(id) && !registry.is_in_contact(now, id)) registry.remove_relay(id);
-    }
-  }
-
-  void register_relay(const RelayContact& contact) {
-    const RelayDirectory& directory = *ledger.get_directory();
-    const auto found = directory.find(contact.id);
-    if (found == directory.end() ? directory.size() < kMaxRelayCount : found->second != contact)
-      ledger.put_relay(contact);
-  }
-
-  // Callers can move to a relay that has never reported, so later leaders must know it too.
-  void register_unreporting_relays() {
-    for (const RelayId id : registry.get_reached_relays()) {
-      if (!ledger.get_directory()->contains(id) && registry.find_relay(id) == nullptr)
-        register_relay(make_placeholder_contact(id));
-    }
-  }
-
-  bool is_last_relay(RelayId relay) const {
-    const RelayDirectory& directory = *ledger.get_directory();
-    return directory.contains(relay) && std::ranges::all_of(directory, [&](const auto& entry) {
-             return entry.first == relay || is_placeholder(entry.second);
-           });
+  // No relay is told, because it would end the call if the callers came back from behind a partition.
+  void release_restorable_call(MeshTime wall_time, const CallEntry& entry) {
+    run_when_confirmed([this, record = entry.get_record()] { call_histories.add_deletion(record, true); });
+    retain_released_call(ledger, entry, wall_time, config.max_calls);
   }
 
   void remove_relay(Instant now, RelayRemoval removal) {
@@ -280,11 +279,10 @@ class AdmissionService::Implementation {
     } else if (registry.is_in_contact(now, relay)) {
       reply =
           make_error_reply(CallOutcome::kConflict, "conflict", "relay " + std::to_string(relay) + " is still running");
-    } else if (is_last_relay(relay) && ledger.get_calls().get_call_count() > 0) {
+    } else if (membership.is_last_relay(relay) && ledger.get_calls().get_call_count() > 0) {
       reply = make_error_reply(CallOutcome::kConflict, "conflict", "the tickets of admitted calls need the last relay");
     } else {
-      ledger.delete_relay(relay);
-      registry.remove_relay(relay);
+      membership.remove_relay(relay);
       planner.invalidate_view();
     }
     reply_when_confirmed(std::move(reply), std::move(removal.callback));
@@ -302,10 +300,10 @@ class AdmissionService::Implementation {
     store_revision(entry, record);
   }
 
-  // For a session in the relay's last report.
-  Instant get_session_end_time(RelayId relay, const CallQuality& quality) const {
+  // For an event in the relay's last report.
+  Instant get_event_time(RelayId relay, uint32_t age_ms) const {
     const RelayState& state = registry.get_relays().at(relay);
-    return state.report_time - state.report_delay - quality.session.age_ms * 1ms;
+    return state.report_time - state.report_delay - age_ms * 1ms;
   }
 
   // The call may have been opened again if it was listed later than a close that is reported late.
@@ -323,8 +321,11 @@ class AdmissionService::Implementation {
     for (const ActiveCall& call : report.active_calls) {
       const CallEntry* entry = ledger.get_calls().find_by_id(call.call_id);
       if (entry == nullptr) {
-        corrections.revoked_calls.push_back(call.call_id);
-        continue;
+        const CallEntry* released = ledger.get_released_calls().find_by_id(call.call_id);
+        if (released == nullptr) corrections.revoked_calls.push_back(call.call_id);
+        if (released == nullptr || write_error || is_overloaded()) continue;
+        entry = &restore_released_call(ledger, *released);
+        ++restored_call_count;
       }
       CallActivity& activity = refresh_activity(now, *entry);
       activity.vacancy_time = kDistantPast;
@@ -338,7 +339,7 @@ class AdmissionService::Implementation {
     for (const CallQuality& quality : report.ended_calls) {
       if (quality.session.end != SessionEnd::kClosed) continue;
       if (const CallEntry* entry = ledger.get_calls().find_by_id(quality.call_id))
-        record_close(now, *entry, get_session_end_time(relay, quality));
+        record_close(now, *entry, get_event_time(relay, quality.session.age_ms));
     }
     if ((corrections.revoked_calls.empty() && corrections.rate_updates.empty()) || is_overloaded()) return;
     run_when_confirmed([this, relay, corrections = std::move(corrections)] {
@@ -354,13 +355,21 @@ class AdmissionService::Implementation {
     if (shard_count == 0) return;
     sweep_time = now - (now - sweep_time) % shard_interval;
     if (write_error || now - *leader_since < config.idle_timeout) return;
-    const IdleEvidence evidence(now, *leader_since, config.idle_timeout, *ledger.get_directory(), registry);
+    const bool has_recent_expiry = now - membership.get_last_expiry_time() < kReleasedCallRetention;
+    const IdleEvidence evidence(now, *leader_since, config.idle_timeout, *ledger.get_directory(), registry,
+                                has_recent_expiry);
+    const MeshTime wall_time = correct_wall_time(now, MeshTime());
     for (size_t count = 0; count < shard_count && !is_overloaded(); ++count) {
-      const auto& entries = ledger.get_calls().get_shard_entries(next_sweep_shard++ % kShardCount);
+      const size_t shard_index = next_sweep_shard++ % kShardCount;
+      if ((next_sweep_shard / kShardCount + shard_index) % kSweepsPerPurge == 0)
+        purge_released_calls(ledger, shard_index, wall_time);
+      const auto& entries = ledger.get_calls().get_shard_entries(shard_index);
       // Backwards, because a deletion moves the last entry into the gap.
       for (size_t index = entries.size(); index-- > 0;) {
-        if (!evidence.is_abandoned(*entries[index])) continue;
-        release_call(*entries[index]);
+        const CallEntry& entry = *entries[index];
+        if (!evidence.is_abandoned(entry)) continue;
+        const bool may_be_live = has_recent_expiry && !evidence.is_vacant(entry.get_record(), entry.activity);
+        may_be_live ? release_restorable_call(wall_time, entry) : release_call(entry);
         ++abandoned_call_count;
       }
     }
@@ -371,13 +380,17 @@ class AdmissionService::Implementation {
   QualityStore quality_store;
   CallHistoryTable call_histories;
   Ledger ledger;
+  // The last batch that an earlier ledger had applied.
+  uint64_t cleared_sequence = 0;
   RelayRegistry registry;
+  RelayMembership membership;
   CapacityPlanner planner;
   RelayOutbox outbox;
   std::optional<CallError> admission_error;
   std::optional<CallError> write_error;
   std::optional<MeshTime> relay_time;
-  Instant relay_sample_time;
+  Instant relay_sample_time = kDistantPast;
+  uint64_t sampled_change_count = 0;
 
   std::optional<Instant> leader_since;
   // Those that wait for the next batch, and for the batch that is being stored.
@@ -391,6 +404,7 @@ class AdmissionService::Implementation {
   Instant sweep_time;
   size_t next_sweep_shard = 0;
   uint64_t abandoned_call_count = 0;
+  uint64_t restored_call_count = 0;
 };
 
 AdmissionService::AdmissionService(const AdmissionConfig& config, Instant now, EntropySource& entropy)
@@ -402,9 +416,11 @@ bool AdmissionService::apply_batch(Bytes batch) {
   Implementation& self = *implementation_;
   if (is_leader()) return false;
   const std::shared_ptr<const RelayDirectory> previous = self.ledger.get_directory();
+  const bool starts_load = self.ledger.get_applied_sequence() == 0;
   if (!self.ledger.apply_batch(batch)) return false;
+  if (starts_load && self.ledger.get_applied_sequence() > self.cleared_sequence + 1) self.quality_store.forget_names();
   if (previous == self.ledger.get_directory()) return true;
-  if (*previous == *self.ledger.get_directory()) self.forget_unlisted_relays(self.poll_time);
+  if (*previous == *self.ledger.get_directory()) self.membership.forget_unlisted_relays(self.poll_time);
   for (const auto& [id, contact] : *previous) {
     if (!self.ledger.get_directory()->contains(id)) self.registry.remove_relay(id);
   }
@@ -416,7 +432,9 @@ uint64_t AdmissionService::get_applied_sequence() const { return implementation_
 void AdmissionService::clear_ledger() {
   step_down();
   Implementation& self = *implementation_;
+  self.cleared_sequence = std::max(self.cleared_sequence, self.ledger.get_applied_sequence());
   self.ledger = self.make_empty_ledger();
+  self.call_histories.record_ledger_reload();
   // The reloaded log has these again, unless they were removed in a part of it that is gone.
   for (const RelayId id : std::set(self.registry.get_reached_relays())) {
     if (self.registry.find_relay(id) == nullptr && !self.registry.is_reachable(self.poll_time, id))
@@ -431,10 +449,11 @@ void AdmissionService::become_leader(Instant now) {
   self.planner.invalidate_view();
   for (const auto& [id, state] : self.registry.get_relays()) {
     self.registry.set_reserved_caller_count(id, self.ledger.get_reservations().get_caller_count(id));
-    if (!state.is_silent(now)) self.register_relay(state.report.contact);
+    if (!state.is_silent(now) && !self.membership.is_id_in_use(state.report))
+      self.membership.register_relay(state.report.contact, state.report.generation);
   }
-  self.register_unreporting_relays();
-  self.forget_unlisted_relays(now);
+  self.membership.register_unreporting_relays();
+  self.membership.forget_unlisted_relays(now);
 }
 
 void AdmissionService::step_down() {
@@ -474,6 +493,34 @@ void AdmissionService::remove_relay(Instant now, RelayId relay, ReplyCallback ca
   self.remove_relay(now, {relay, now + kMaxRemovalWaitTime, std::move(callback)});
 }
 
+void AdmissionService::assign_relay_id(Instant now, const RelayContact& contact, AssignmentCallback callback) {
+  Implementation& self = *implementation_;
+  if (!self.check_can_decide([&](const CallReply& reply) { callback(reply.error); })) return;
+  if (self.write_error) return callback(*self.write_error);
+  const std::optional<uint32_t> generation = self.membership.assign_generation(now, contact);
+  if (!generation)
+    return callback(CallError{
+        "relay_limit", "the relay directory is full, with " + std::to_string(kMaxRelayCount) + " running relays"});
+  self.reply_when_confirmed({.outcome = CallOutcome::kOk},
+                            [generation, callback = std::move(callback)](const CallReply& reply) {
+                              reply.outcome == CallOutcome::kOk ? callback(*generation) : callback(reply.error);
+                            });
+}
+
+void AdmissionService::change_policy(const std::vector<PolicyChange>& changes, PolicyCallback callback) {
+  Implementation& self = *implementation_;
+  if (!self.check_can_decide(callback)) return;
+  if (self.write_error) return callback(CallReply{.outcome = CallOutcome::kUnavailable, .error = *self.write_error});
+  TrafficPolicy policy = self.ledger.get_policy();
+  if (const auto error = apply_policy_changes(changes, *self.ledger.get_directory(), policy))
+    return self.reply_when_confirmed({.outcome = CallOutcome::kInvalid, .error = *error}, std::move(callback));
+  self.ledger.put_policy(policy);
+  self.reply_when_confirmed({.outcome = CallOutcome::kOk},
+                            [policy = std::move(policy), callback = std::move(callback)](const CallReply& reply) {
+                              reply.outcome == CallOutcome::kOk ? callback(policy) : callback(reply);
+                            });
+}
+
 void AdmissionService::request_heartbeat() { implementation_->heartbeat_requested = is_leader(); }
 
 void AdmissionService::set_admission_error(std::optional<CallError> error) {
@@ -511,13 +558,31 @@ std::vector<ConfirmationCallback> AdmissionService::confirm_batch_and_take_waite
 
 std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, const LoadReport& report) {
   Implementation& self = *implementation_;
+  const auto reject_report = [&](ReportRejection rejection) {
+    return is_leader() ? std::optional(ControlUpdate{.rejection = rejection}) : std::nullopt;
+  };
+  if (self.membership.is_id_in_use(report)) return reject_report(ReportRejection::kIdInUse);
+  if (is_leader() && !self.ledger.get_directory()->contains(report.contact.id) &&
+      !self.membership.reserve_directory_entry(now))
+    return reject_report(ReportRejection::kDirectoryFull);
   const uint32_t reserved_caller_count = self.ledger.get_reservations().get_caller_count(report.contact.id);
-  if (!self.registry.record_report(now, report, reserved_caller_count)) return std::nullopt;
+  const RelayState* state = self.registry.find_relay(report.contact.id);
+  if (state != nullptr && report.lost_status_change_count > state->report.lost_status_change_count)
+    self.call_histories.record_loss();
+  if (!self.registry.record_report(now, report, reserved_caller_count))
+    return reject_report(ReportRejection::kDirectoryFull);
   for (const CallQuality& quality : report.ended_calls)
-    add_session(now, {report.contact.id, self.get_session_end_time(report.contact.id, quality), quality});
+    add_session(now, {report.contact.id, self.get_event_time(report.contact.id, quality.session.age_ms), quality});
+  for (const CallerStatusChange& change : report.status_changes)
+    self.call_histories.add_status_change({change, self.get_event_time(report.contact.id, change.age_ms), now});
   if (!is_leader()) return std::nullopt;
-  self.register_relay(report.contact);
+  self.membership.register_relay(report.contact, report.generation);
   self.match_active_calls(now, report);
+  // A deposed leader has an older policy, and gets no confirmation.
+  if (report.policy_version != self.ledger.get_policy_version() && !self.is_overloaded()) {
+    self.run_when_confirmed(
+        [&self, relay = report.contact.id] { self.outbox.set_policy(relay, self.ledger.get_confirmed_policy()); });
+  }
   return self.outbox.take_update(report, self.ledger.get_directory());
 }
 
@@ -525,15 +590,18 @@ void AdmissionService::poll(Instant now) {
   implementation_->poll_time = now;
   // A follower keeps its view too, so that it knows the recent bottlenecks when it becomes the leader.
   implementation_->planner.refresh_view(now);
+  implementation_->membership.observe_relays(now);
   if (!is_leader()) return;
-  implementation_->register_unreporting_relays();
+  implementation_->membership.register_unreporting_relays();
+  if (!implementation_->write_error) implementation_->membership.expire_absent_relays(now);
   for (RelayRemoval& removal : std::exchange(implementation_->waiting_removals, {}))
     implementation_->remove_relay(now, std::move(removal));
   implementation_->release_abandoned_calls(now);
 }
 
-EndedCalls AdmissionService::take_ended_calls(Instant now) {
+EndedCalls AdmissionService::take_ended_calls(Instant now, bool has_current_ledger) {
   Implementation& self = *implementation_;
+  self.call_histories.set_ledger_current(has_current_ledger);
   EndedCalls ended = self.call_histories.take_ended_calls(now, self.ledger, self.registry);
   // The last primary of a participant may have crashed, or reported before this node had loaded the call.
   for (const CallHistory& call : ended.calls) {
@@ -547,12 +615,14 @@ EndedCalls AdmissionService::take_ended_calls(Instant now) {
 
 void AdmissionService::add_session(Instant now, const ReportedSession& session) {
   Implementation& self = *implementation_;
-  const std::optional<ReceptionCounts> total = self.call_histories.add_session(now, session);
-  if (!total) return;
+  const auto totals = self.call_histories.add_session(now, session);
+  if (!totals[0] && !totals[1]) return;
   const CallId call_id = session.quality.call_id;
   if (const CallEntry* entry = self.ledger.get_calls().find_by_id(call_id))
     self.quality_store.add_call(entry->get_record());
-  self.quality_store.add_record(call_id, session.quality.participant, *total);
+  for (const ParticipantIndex index : {0, 1}) {
+    if (const auto& total = totals[index]) self.quality_store.add_record(call_id, index, *total);
+  }
 }
 
 LiveSessionPage AdmissionService::list_live_sessions(CallId first_call_id) {
@@ -567,7 +637,17 @@ size_t AdmissionService::count_live_relays(Instant now) const {
                        [&](const auto& relay) { return registry.accepts_callers(now, relay.second); });
 }
 
+size_t AdmissionService::count_relays_without_policy(Instant now) const {
+  const RelayRegistry& registry = get_relay_registry();
+  return std::ranges::count_if(registry.get_relays(), [&](const auto& relay) {
+    return registry.is_running(now, relay.second) &&
+           relay.second.report.policy_version != get_ledger().get_policy_version();
+  });
+}
+
 uint64_t AdmissionService::get_abandoned_call_count() const { return implementation_->abandoned_call_count; }
+uint64_t AdmissionService::get_restored_call_count() const { return implementation_->restored_call_count; }
+
 const Ledger& AdmissionService::get_ledger() const { return implementation_->ledger; }
 const RelayRegistry& AdmissionService::get_relay_registry() const { return implementation_->registry; }
 const QualityStore& AdmissionService::get_quality_store() const { return implementation_->quality_store; }

@@ -14,6 +14,7 @@
 #include "control/admission_config.h"
 #include "control/call_history.h"
 #include "control/ledger.h"
+#include "control/policy_change.h"
 #include "control/quality_store.h"
 #include "control/relay_registry.h"
 
@@ -23,6 +24,12 @@ namespace wovenline {
 using ReplyCallback = std::function<void(CallReply)>;
 // The same, with whether the leader's state at the time of the request proved to be current and stored.
 using ConfirmationCallback = std::function<void(bool confirmed)>;
+
+// The same, with the generation of a relay's ID or the cause of a 503.
+using AssignmentCallback = std::function<void(const std::variant<uint32_t, CallError>&)>;
+
+// The same, with the stored policy or the reply that denies the change.
+using PolicyCallback = std::function<void(const std::variant<TrafficPolicy, CallReply>&)>;
 
 class AdmissionService {
  public:
@@ -47,8 +54,12 @@ class AdmissionService {
   void submit_request(Instant now, MeshTime wall_time, const CallRequest& request, ReplyCallback callback);
   // Makes what the caller has just read from get_ledger linearizable.
   void request_confirmation(ConfirmationCallback callback);
+  // See RelayMembership::assign_generation.
+  void assign_relay_id(Instant now, const RelayContact& contact, AssignmentCallback callback);
   // Forgets a relay that is gone for good, so that its silence no longer holds back the release of abandoned calls.
   void remove_relay(Instant now, RelayId relay, ReplyCallback callback);
+  // Applies all of changes or none.
+  void change_policy(const std::vector<PolicyChange>& changes, PolicyCallback callback);
   // Makes the next batch a write even if it has no change, which shows the followers that the leader works.
   void request_heartbeat();
   // While set, new calls get kUnavailable with this error; everything else goes on.
@@ -71,14 +82,18 @@ class AdmissionService {
   size_t get_call_count() const;
   // The relays that can be given callers.
   size_t count_live_relays(Instant now) const;
+  // The running relays that have not reported the policy of get_ledger.
+  size_t count_relays_without_policy(Instant now) const;
   // The calls that this node has released as abandoned.
   uint64_t get_abandoned_call_count() const;
+  // The released calls that this node has admitted again, because a relay reported them.
+  uint64_t get_restored_call_count() const;
   // On a leader, this includes unconfirmed changes.
   const Ledger& get_ledger() const;
   const RelayRegistry& get_relay_registry() const;
   const QualityStore& get_quality_store() const;
   // See CallHistoryTable.
-  EndedCalls take_ended_calls(Instant now);
+  EndedCalls take_ended_calls(Instant now, bool has_current_ledger = false);
   void add_session(Instant now, const ReportedSession& session);
   LiveSessionPage list_live_sessions(CallId first_call_id);
 

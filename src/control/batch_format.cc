@@ -1,6 +1,7 @@
 #include "control/batch_format.h"
 
 #include "control/call_table.h"
+#include "wire/message_codec.h"
 
 namespace wovenline {
 namespace {
@@ -27,6 +28,12 @@ std::optional<LedgerOperation> parse_operation(uint8_t type, Bytes content) {
       break;
     case OperationType::kDeleteRelay:
       operation = DeleteRelayOperation{reader.read<RelayId>()};
+      break;
+    case OperationType::kPutFleetState:
+      operation = read_fleet_state(reader);
+      break;
+    case OperationType::kPutPolicy:
+      operation = decode_message<TrafficPolicy>(reader.read_remaining());
       break;
     case OperationType::kCheckpoint:
       if (const auto index = reader.read<uint16_t>(); index < kShardCount) operation = CheckpointOperation{index};
@@ -60,6 +67,18 @@ void BatchBuilder::add_put_relay(const RelayContact& contact) {
   ByteWriter writer(buffer);
   write_contact(writer, contact);
   add_operation(OperationType::kPutRelay, writer.get_written());
+}
+
+void BatchBuilder::add_put_fleet_state(const FleetState& state) {
+  // The limit of an operation, and twice the largest state.
+  ByteVector buffer(UINT16_MAX);
+  ByteWriter writer(buffer);
+  write_fleet_state(writer, state);
+  add_operation(OperationType::kPutFleetState, writer.get_written());
+}
+
+void BatchBuilder::add_put_policy(const TrafficPolicy& policy) {
+  add_operation(OperationType::kPutPolicy, encode_message(policy));
 }
 
 ByteVector BatchBuilder::finish_batch(uint64_t sequence) {

@@ -4,6 +4,8 @@
 #include <variant>
 
 #include "control/call_record.h"
+#include "control/fleet_state.h"
+#include "wire/traffic_policy.h"
 
 namespace wovenline {
 
@@ -19,8 +21,12 @@ enum class OperationType : uint8_t {
   // A RelayId.
   kDeleteRelay,
   // A shard index. The operations since the previous checkpoint have written every record of that shard and, for shard
-  // 0, every relay.
+  // 0, every relay, the FleetState and the TrafficPolicy.
   kCheckpoint,
+  // A FleetState. A log without one has the default.
+  kPutFleetState,
+  // A TrafficPolicy. A log without one has no rules.
+  kPutPolicy,
 };
 
 struct PutCallOperation {
@@ -36,8 +42,8 @@ struct DeleteRelayOperation {
 struct CheckpointOperation {
   uint16_t shard_index = 0;
 };
-using LedgerOperation =
-    std::variant<PutCallOperation, DeleteCallOperation, RelayContact, DeleteRelayOperation, CheckpointOperation>;
+using LedgerOperation = std::variant<PutCallOperation, DeleteCallOperation, RelayContact, DeleteRelayOperation,
+                                     CheckpointOperation, FleetState, TrafficPolicy>;
 
 struct ParsedBatch {
   uint64_t sequence = 0;
@@ -52,6 +58,8 @@ class BatchBuilder {
   void add_put_call(Bytes encoded_record) { add_operation(OperationType::kPutCall, encoded_record); }
   void add_delete_call(CallId call_id) { add_integer_operation(OperationType::kDeleteCall, call_id); }
   void add_put_relay(const RelayContact& contact);
+  void add_put_fleet_state(const FleetState& state);
+  void add_put_policy(const TrafficPolicy& policy);
   void add_delete_relay(RelayId relay) { add_integer_operation(OperationType::kDeleteRelay, relay); }
   void add_checkpoint(uint16_t shard_index) { add_integer_operation(OperationType::kCheckpoint, shard_index); }
 

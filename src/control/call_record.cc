@@ -1,10 +1,15 @@
 #include "control/call_record.h"
 
+#include <utility>
+
 namespace wovenline {
 namespace {
 
 // Above a record whose strings and lists all have their maximum size.
-constexpr size_t kMaxRecordSize = 512;
+constexpr size_t kMaxRecordSize = 576;
+constexpr uint8_t kReleasedMarker = 1;
+// Plus the participant's index. Its audio payload types follow.
+constexpr uint8_t kTurnMarker = 2;
 
 }  // namespace
 
@@ -27,10 +32,20 @@ ByteVector encode_record(const CallRecord& record) {
     writer.write<uint8_t>(record.placement[index].size());
     for (RelayId relay : record.placement[index]) writer.write<RelayId>(relay);
   }
-  // A record without a bound ends here.
-  if (record.participants[0].max_access_asymmetry || record.participants[1].max_access_asymmetry) {
+  // The record of an admitted call without a bound or TURN ends here.
+  const auto has_options = [](const Participant& entry) {
+    return entry.max_access_asymmetry || entry.turn_audio_types;
+  };
+  if (record.is_released || std::ranges::any_of(record.participants, has_options)) {
     for (const Participant& participant : record.participants) {
       write_asymmetry_bound(writer, participant.max_access_asymmetry);
+    }
+  }
+  if (record.is_released) writer.write<uint8_t>(kReleasedMarker);
+  for (size_t index = 0; index < record.participants.size(); ++index) {
+    if (const auto& audio_types = record.participants[index].turn_audio_types) {
+      writer.write<uint8_t>(kTurnMarker + index);
+      writer.write_bytes(audio_types->bits);
     }
   }
   return {buffer.begin(), buffer.begin() + writer.get_size()};
@@ -61,6 +76,13 @@ std::optional<CallRecord> decode_record(Bytes encoded_record) {
   if (reader.get_remaining_size() > 0) {
     for (Participant& participant : record.participants)
       participant.max_access_asymmetry = read_asymmetry_bound(reader);
+  }
+  for (uint8_t previous_marker = 0; reader.get_remaining_size() > 0;) {
+    const auto marker = reader.read<uint8_t>();
+    if (marker <= std::exchange(previous_marker, marker) || marker > kTurnMarker + 1) return std::nullopt;
+    record.is_released |= marker == kReleasedMarker;
+    if (marker >= kTurnMarker)
+      record.participants[marker - kTurnMarker].turn_audio_types = {reader.read_array<sizeof(PayloadTypeSet)>()};
   }
   if (!reader.is_complete() || record.call_name.size() > kMaxCallNameSize) return std::nullopt;
   return record;

@@ -23,6 +23,8 @@ struct CallRecord {
   uint64_t request_hash = 0;
   std::array<Participant, 2> participants;
   Placement placement;
+  // The call was released as abandoned, but may be live on a relay that has expired. It reserves nothing.
+  bool is_released = false;
 
   bool operator==(const CallRecord&) const = default;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/turn_credential.h"
+
 namespace wovenline {
 namespace {
 
@@ -55,6 +57,7 @@ std::array<Ticket, 2> issue_tickets(const CallReply& reply, const MeshKeys& keys
   }
   for (size_t index = 0; index < tickets.size(); ++index) {
     for (const RelayContact& contact : tickets[1 - index].relays) tickets[index].peer_relays.push_back(contact.id);
+    if (record.participants[1 - index].turn_audio_types) tickets[index].peer_relays.truncate(kMaxTurnRelayCount);
   }
   return tickets;
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "wire/payload_types.h"
 #include "wire/ticket.h"
 
 namespace wovenline {
@@ -22,6 +23,8 @@ struct Participant {
   std::string region;
   LayerRates rates_kbit_s{kDefaultAudioKbitS};
   AsymmetryBound max_access_asymmetry;
+  // Set for a participant that uses TURN in place of the SDK.
+  std::optional<PayloadTypeSet> turn_audio_types;
 
   bool operator==(const Participant&) const = default;
 };
@@ -31,13 +34,19 @@ struct RateChange {
   std::string participant_id;
   std::optional<uint32_t> audio_kbit_s;
   std::optional<std::array<uint32_t, kLayerCount - 1>> video_kbit_s;
-  // If given, these two must equal the participant's, so that a backend can reuse the body of its PUT.
+  // If given, these three must equal the participant's, so that a backend can reuse the body of its PUT.
   std::optional<std::string> region;
   AsymmetryBound max_access_asymmetry;
+  std::optional<std::optional<PayloadTypeSet>> turn_audio_types;
 
-  void apply_to(LayerRates& rates_kbit_s) const {
+  void apply_to(Participant& participant) const {
+    LayerRates& rates_kbit_s = participant.rates_kbit_s;
     rates_kbit_s[0] = audio_kbit_s.value_or(rates_kbit_s[0]);
     if (video_kbit_s) std::copy(video_kbit_s->begin(), video_kbit_s->end(), rates_kbit_s.begin() + 1);
+    if (!participant.turn_audio_types) return;
+    // A relay cannot tell the layers of encrypted video apart.
+    const uint64_t video_sum = uint64_t{rates_kbit_s[1]} + rates_kbit_s[2] + rates_kbit_s[3];
+    rates_kbit_s = {rates_kbit_s[0], static_cast<uint32_t>(std::min<uint64_t>(video_sum, UINT32_MAX))};
   }
 };
 

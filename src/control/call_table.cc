@@ -6,7 +6,7 @@ namespace wovenline {
 
 const CallEntry* CallTable::find_by_name(std::string_view call_name) const {
   const auto& index = shards_[get_shard_index(call_name)].by_name;
-  const auto found = index.find(call_name);
+  const auto found = index.find(NameKey(call_name));
   return found == index.end() ? nullptr : found->second;
 }
 
@@ -22,7 +22,7 @@ const CallEntry& CallTable::insert_entry(const CallRecord& record, ByteVector en
   const CallEntry& entry = *shard.entries.emplace_back(
       std::make_unique<CallEntry>(CallEntry{record.call_id, std::move(encoded_record), record.revision, index}));
   shard.byte_count += entry.encoded_record.size();
-  shard.by_name.emplace(entry.get_name(), &entry);
+  shard.by_name.emplace(NameKey(entry.get_name()), &entry);
   shards_[entry.call_id % kShardCount].by_id.emplace(entry.call_id, &entry);
   ++call_count_;
   return entry;
@@ -31,7 +31,7 @@ const CallEntry& CallTable::insert_entry(const CallRecord& record, ByteVector en
 void CallTable::erase_entry(const CallEntry& entry) {
   Shard& shard = shards_[get_shard_index(entry.get_name())];
   shard.byte_count -= entry.encoded_record.size();
-  shard.by_name.erase(entry.get_name());
+  shard.by_name.erase(NameKey(entry.get_name()));
   shards_[entry.call_id % kShardCount].by_id.erase(entry.call_id);
   shard.entries.back()->index_in_shard = entry.index_in_shard;
   std::swap(shard.entries[entry.index_in_shard], shard.entries.back());

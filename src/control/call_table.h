@@ -53,10 +53,27 @@ class CallTable {
   std::vector<const CallEntry*> list_entries(std::string_view after_name, size_t limit) const;
 
  private:
+  // With the hash, a map grows without reading each name.
+  struct NameKey {
+    explicit NameKey(std::string_view name)
+        : text(name.data()), size(name.size()), hash(absl::Hash<std::string_view>()(name)) {}
+    bool operator==(const NameKey& other) const {
+      return hash == other.hash && std::string_view(text, size) == std::string_view(other.text, other.size);
+    }
+    template <typename State>
+    friend State AbslHashValue(State state, const NameKey& key) {
+      return State::combine(std::move(state), key.hash);
+    }
+
+    const char* text;
+    uint32_t size;
+    uint32_t hash;
+  };
+
   struct Shard {
     std::vector<std::unique_ptr<CallEntry>> entries;
     size_t byte_count = 0;
-    absl::flat_hash_map<std::string_view, const CallEntry*> by_name;
+    absl::flat_hash_map<NameKey, const CallEntry*> by_name;
     // The entries whose ID, rather than name, selects this shard.
     absl::flat_hash_map<CallId, const CallEntry*> by_id;
   };

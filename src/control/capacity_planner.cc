@@ -39,8 +39,8 @@ std::optional<CallReply> CapacityPlanner::admit_call(Instant now, CallRecord& re
   }
   const std::array kbit_s{static_cast<double>(get_reserved_audio_kbit_s(record.participants[0])),
                           static_cast<double>(get_reserved_audio_kbit_s(record.participants[1]))};
-  const auto result =
-      place_call(map_, ledger_.get_reservations(), budget_, regions, std::ranges::max(kbit_s), record.call_id);
+  const auto result = place_call(map_, ledger_.get_reservations(), budget_, regions, std::ranges::max(kbit_s),
+                                 get_reserved_caller_cost(record), record.call_id);
   if (const auto* failure = std::get_if<PlacementFailure>(&result)) {
     const std::string subject = "region \"" + map_.get_regions()[failure->region].name + "\" and its neighbours";
     return failure->full
@@ -68,7 +68,8 @@ void CapacityPlanner::refresh_view(Instant now) {
   refresh_time_ = now;
   seen_change_count_ = registry_.get_change_count();
   seen_directory_ = ledger_.get_directory();
-  const RegionMap previous = std::exchange(map_, RegionMap(now, *seen_directory_, registry_, config_.links));
+  const RegionMap previous = std::exchange(
+      map_, RegionMap(now, *seen_directory_, registry_, config_.links, ledger_.get_fleet_state().former_regions));
   if (!map_.has_same_regions(previous)) limits_.assign(map_.get_links().size(), {});
   for (size_t index = 0; index < limits_.size(); ++index)
     limits_[index].record_measurement(now, map_.get_links()[index]);

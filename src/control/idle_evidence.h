@@ -1,4 +1,5 @@
-// Decides from positive reports alone whether a call is abandoned. Silence, a partition or an election frees nothing.
+// Decides from positive reports alone whether a call is abandoned. Silence, a partition or an election frees nothing
+// while the relay is in the directory; see RelayMembership.
 #pragma once
 
 #include "control/call_reply.h"
@@ -17,10 +18,13 @@ namespace wovenline {
 class IdleEvidence {
  public:
   // Only reports since observation_start were matched against calls. The references outlive this object.
+  // See released_calls.h for are_releases_restorable.
   IdleEvidence(Instant now, Instant observation_start, Duration idle_timeout, const RelayDirectory& directory,
-               const RelayRegistry& registry);
+               const RelayRegistry& registry, bool are_releases_restorable);
 
   bool is_abandoned(const CallEntry& entry) const;
+  // Whether the call was closed or never joined, and no caller can have attached since.
+  bool is_vacant(const CallRecord& record, const CallActivity& activity) const;
 
  private:
   // Whether the relay was draining when it stopped. It may have started again behind a partition.

@@ -21,10 +21,7 @@ constexpr size_t kMaxShardBytesPerBatch = 4 << 20;
 }  // namespace
 
 Ledger::Ledger(DeletionObserver observe_deletion)
-    : observe_deletion_(std::move(observe_deletion)),
-      directory_(std::make_shared<RelayDirectory>()),
-      confirmed_directory_(directory_),
-      checkpoint_sequences_(kShardCount, 1) {}
+    : observe_deletion_(std::move(observe_deletion)), checkpoint_sequences_(kShardCount, 1) {}
 
 bool Ledger::apply_batch(Bytes bytes) {
   const std::optional<ParsedBatch> batch = parse_batch(bytes);
@@ -32,14 +29,15 @@ bool Ledger::apply_batch(Bytes bytes) {
   applied_sequence_ = batch->sequence;
   checkpoint_credit_ += kCheckpointBaseCost;
   for (const LedgerOperation& operation : batch->operations) apply_operation(operation);
-  confirmed_directory_ = directory_;
+  confirmed_relays_ = relays_;
   return true;
 }
 
 const CallEntry& Ledger::put_call(const CallRecord& record) {
-  const CallEntry* previous = calls_.find_by_name(record.call_name);
+  const CallEntry* previous = find_by_name(record.call_name);
   undo_log_.push_back({record.call_name, previous != nullptr ? previous->encoded_record : ByteVector()});
   checkpoint_credit_ += undo_log_.back().previous_record.size();
+  observe_release(record);
   const CallEntry& entry = store_call(record, encode_record(record));
   builder_.add_put_call(entry.encoded_record);
   return entry;
@@ -57,13 +55,35 @@ void Ledger::put_relay(const RelayContact& contact) {
 }
 
 void Ledger::delete_relay(RelayId relay) {
+  const RelayDirectory& directory = *relays_.directory;
+  const auto entry = directory.find(relay);
+  // A relay that has returned at another address has a second entry until the first expires.
+  const auto has_same_name = [&](const auto& other) { return other.second.name == entry->second.name; };
+  if (entry != directory.end() && std::ranges::count_if(directory, has_same_name) == 1) {
+    TrafficPolicy policy = get_policy();
+    const PolicyTarget target{PolicyScope::kRelay, entry->second.name};
+    std::erase_if(policy.rules, [&](const PolicyRule& rule) { return rule.target == target; });
+    put_policy(policy);
+  }
   builder_.add_delete_relay(relay);
   erase_relay(relay);
 }
 
+void Ledger::put_fleet_state(FleetState state) {
+  if (state == get_fleet_state()) return;
+  builder_.add_put_fleet_state(state);
+  relays_.fleet_state = std::make_shared<FleetState>(std::move(state));
+}
+
+void Ledger::put_policy(const TrafficPolicy& policy) {
+  if (policy == get_policy()) return;
+  builder_.add_put_policy(policy);
+  apply_operation(policy);
+}
+
 LedgerBatch Ledger::take_batch() {
   checkpoint_credit_ += kCheckpointBaseCost;
-  taken_batch_ = {.undo_count = undo_log_.size(), .checkpoint_count = add_checkpoints(), .directory = directory_};
+  taken_batch_ = {.undo_count = undo_log_.size(), .checkpoint_count = add_checkpoints(), .relays = relays_};
   const size_t oldest_shard = (next_checkpoint_shard_ + taken_batch_.checkpoint_count) % kShardCount;
   return {.sequence = applied_sequence_ + 1,
           .bytes = builder_.finish_batch(applied_sequence_ + 1),
@@ -74,7 +94,7 @@ void Ledger::confirm_batch() {
   ++applied_sequence_;
   undo_log_.erase(undo_log_.begin(), undo_log_.begin() + taken_batch_.undo_count);
   for (size_t count = 0; count < taken_batch_.checkpoint_count; ++count) record_checkpoint(next_checkpoint_shard_);
-  confirmed_directory_ = taken_batch_.directory;
+  confirmed_relays_ = taken_batch_.relays;
 }
 
 void Ledger::revert_unconfirmed_changes() {
@@ -83,64 +103,87 @@ void Ledger::revert_unconfirmed_changes() {
     if (const std::optional<CallRecord> previous = decode_record(undo.previous_record)) {
       store_call(*previous, std::move(undo.previous_record));
     } else {
-      erase_call(*calls_.find_by_name(undo.call_name));
+      erase_call(*find_by_name(undo.call_name));
     }
   }
-  directory_ = confirmed_directory_;
+  relays_ = confirmed_relays_;
   builder_.clear_operations();
   unwritten_call_ids_.clear();
 }
 
+const CallEntry* Ledger::find_by_name(std::string_view call_name) const {
+  const CallEntry* entry = calls_.find_by_name(call_name);
+  return entry != nullptr || released_calls_.get_call_count() == 0 ? entry : released_calls_.find_by_name(call_name);
+}
+
+const CallEntry* Ledger::find_by_id(CallId call_id) const {
+  const CallEntry* entry = calls_.find_by_id(call_id);
+  return entry != nullptr || released_calls_.get_call_count() == 0 ? entry : released_calls_.find_by_id(call_id);
+}
+
+void Ledger::observe_release(const CallRecord& record) const {
+  if (record.is_released && observe_deletion_ && calls_.find_by_id(record.call_id) != nullptr)
+    observe_deletion_(record);
+}
+
 const CallEntry& Ledger::store_call(const CallRecord& record, ByteVector encoded_record) {
   CallActivity activity;
-  if (const CallEntry* previous = calls_.find_by_id(record.call_id)) {
+  if (const CallEntry* previous = find_by_id(record.call_id)) {
     activity = previous->activity;
     erase_call(*previous);
   }
-  if (const CallEntry* previous = calls_.find_by_name(record.call_name)) erase_call(*previous);
-  reservations_.add_call(record);
-  const CallEntry& entry = calls_.insert_entry(record, std::move(encoded_record));
+  if (const CallEntry* previous = find_by_name(record.call_name)) erase_call(*previous);
+  if (!record.is_released) reservations_.add_call(record);
+  const CallEntry& entry =
+      (record.is_released ? released_calls_ : calls_).insert_entry(record, std::move(encoded_record));
   entry.activity = activity;
   return entry;
 }
 
 CallRecord Ledger::erase_call(const CallEntry& entry) {
   CallRecord record = entry.get_record();
-  reservations_.remove_call(record);
-  calls_.erase_entry(entry);
+  if (!record.is_released) reservations_.remove_call(record);
+  (record.is_released ? released_calls_ : calls_).erase_entry(entry);
   return record;
 }
 
 void Ledger::store_relay(const RelayContact& contact) {
-  if (auto found = directory_->find(contact.id); found != directory_->end() && found->second == contact) return;
-  auto directory = std::make_shared<RelayDirectory>(*directory_);
+  if (auto found = relays_.directory->find(contact.id); found != relays_.directory->end() && found->second == contact)
+    return;
+  auto directory = std::make_shared<RelayDirectory>(*relays_.directory);
   (*directory)[contact.id] = contact;
-  directory_ = std::move(directory);
+  relays_.directory = std::move(directory);
 }
 
 void Ledger::erase_relay(RelayId relay) {
-  auto directory = std::make_shared<RelayDirectory>(*directory_);
+  auto directory = std::make_shared<RelayDirectory>(*relays_.directory);
   directory->erase(relay);
-  directory_ = std::move(directory);
+  relays_.directory = std::move(directory);
 }
 
 void Ledger::apply_operation(const LedgerOperation& operation) {
   if (const auto* put = std::get_if<PutCallOperation>(&operation)) {
     // A checkpoint mostly repeats records that are already here.
-    const CallEntry* entry = calls_.find_by_id(put->record.call_id);
+    const CallEntry* entry = find_by_id(put->record.call_id);
     if (entry != nullptr && to_text(entry->encoded_record) == to_text(put->encoded_record)) return;
     if (entry != nullptr) checkpoint_credit_ += entry->encoded_record.size();
+    observe_release(put->record);
     store_call(put->record, {put->encoded_record.begin(), put->encoded_record.end()});
   } else if (const auto* deletion = std::get_if<DeleteCallOperation>(&operation)) {
-    const CallEntry* entry = calls_.find_by_id(deletion->call_id);
+    const CallEntry* entry = find_by_id(deletion->call_id);
     if (entry == nullptr) return;
     checkpoint_credit_ += entry->encoded_record.size();
     const CallRecord record = erase_call(*entry);
-    if (observe_deletion_) observe_deletion_(record);
+    if (observe_deletion_ && !record.is_released) observe_deletion_(record);
   } else if (const auto* contact = std::get_if<RelayContact>(&operation)) {
     store_relay(*contact);
   } else if (const auto* removal = std::get_if<DeleteRelayOperation>(&operation)) {
     erase_relay(removal->relay);
+  } else if (const auto* fleet_state = std::get_if<FleetState>(&operation)) {
+    relays_.fleet_state = std::make_shared<FleetState>(*fleet_state);
+  } else if (const auto* policy = std::get_if<TrafficPolicy>(&operation)) {
+    relays_.policy = std::make_shared<TrafficPolicy>(*policy);
+    relays_.policy_version = policy->compute_version();
   } else {
     const size_t shard_index = std::get<CheckpointOperation>(operation).shard_index;
     checkpoint_credit_ -= std::min(checkpoint_credit_, get_checkpoint_cost(shard_index));
@@ -149,7 +192,8 @@ void Ledger::apply_operation(const LedgerOperation& operation) {
 }
 
 size_t Ledger::get_checkpoint_cost(size_t shard_index) const {
-  return calls_.get_shard_byte_count(shard_index) + kCheckpointBaseCost;
+  return calls_.get_shard_byte_count(shard_index) + released_calls_.get_shard_byte_count(shard_index) +
+         kCheckpointBaseCost;
 }
 
 void Ledger::record_checkpoint(size_t shard_index) {
@@ -167,6 +211,8 @@ size_t Ledger::add_checkpoints() {
     if (unwritten_call_ids_.empty()) {
       if (cost > checkpoint_credit_) break;
       checkpoint_credit_ -= cost;
+      for (const auto& entry : released_calls_.get_shard_entries(shard_index))
+        unwritten_call_ids_.push_back(entry->call_id);
       const auto& entries = calls_.get_shard_entries(shard_index);
       for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry)
         unwritten_call_ids_.push_back((*entry)->call_id);
@@ -174,7 +220,9 @@ size_t Ledger::add_checkpoints() {
     if (!add_shard_part()) break;
     spent += cost;
     if (shard_index == 0) {
-      for (const auto& [id, contact] : *directory_) builder_.add_put_relay(contact);
+      for (const auto& [id, contact] : *relays_.directory) builder_.add_put_relay(contact);
+      if (get_fleet_state() != FleetState()) builder_.add_put_fleet_state(get_fleet_state());
+      if (!get_policy().rules.empty()) builder_.add_put_policy(get_policy());
     }
     builder_.add_checkpoint(shard_index);
   }
@@ -185,8 +233,7 @@ size_t Ledger::add_checkpoints() {
 bool Ledger::add_shard_part() {
   const size_t max_size = builder_.get_size() + kMaxShardBytesPerBatch;
   for (; !unwritten_call_ids_.empty() && builder_.get_size() < max_size; unwritten_call_ids_.pop_back()) {
-    if (const CallEntry* entry = calls_.find_by_id(unwritten_call_ids_.back()))
-      builder_.add_put_call(entry->encoded_record);
+    if (const CallEntry* entry = find_by_id(unwritten_call_ids_.back())) builder_.add_put_call(entry->encoded_record);
   }
   return unwritten_call_ids_.empty();
 }

@@ -25,14 +25,20 @@ struct LedgerBatch {
 
 class Ledger {
  public:
-  // Sees each call that a leader or a stored batch deletes.
+  // Sees each call that a leader or a stored batch removes from get_calls.
   using DeletionObserver = std::function<void(const CallRecord&)>;
   explicit Ledger(DeletionObserver observe_deletion = {});
 
   const CallTable& get_calls() const { return calls_; }
+  // Those with CallRecord::is_released. No name or ID is in both tables.
+  const CallTable& get_released_calls() const { return released_calls_; }
   const Reservations& get_reservations() const { return reservations_; }
   // Never null, and replaced rather than modified.
-  const std::shared_ptr<const RelayDirectory>& get_directory() const { return directory_; }
+  const std::shared_ptr<const RelayDirectory>& get_directory() const { return relays_.directory; }
+  const FleetState& get_fleet_state() const { return *relays_.fleet_state; }
+  const TrafficPolicy& get_policy() const { return *relays_.policy; }
+  const TrafficPolicy& get_confirmed_policy() const { return *confirmed_relays_.policy; }
+  uint64_t get_policy_version() const { return relays_.policy_version; }
   uint64_t get_applied_sequence() const { return applied_sequence_; }
 
   // Requires that no change is unconfirmed. See AdmissionService::apply_batch.
@@ -42,7 +48,10 @@ class Ledger {
   const CallEntry& put_call(const CallRecord& record);
   void delete_call(const CallEntry& entry);
   void put_relay(const RelayContact& contact);
+  // Also deletes its rule of the policy, which must not apply to a later relay of that name.
   void delete_relay(RelayId relay);
+  void put_fleet_state(FleetState state);
+  void put_policy(const TrafficPolicy& policy);
 
   // The bytes of the changes that are in no batch yet.
   size_t get_open_size() const { return builder_.get_size(); }
@@ -57,12 +66,23 @@ class Ledger {
     std::string call_name;
     ByteVector previous_record;
   };
+  struct RelayTables {
+    std::shared_ptr<const RelayDirectory> directory = std::make_shared<RelayDirectory>();
+    std::shared_ptr<const FleetState> fleet_state = std::make_shared<FleetState>();
+    std::shared_ptr<const TrafficPolicy> policy = std::make_shared<TrafficPolicy>();
+    uint64_t policy_version = 0;
+  };
+
   struct TakenBatch {
     size_t undo_count = 0;
     size_t checkpoint_count = 0;
-    std::shared_ptr<const RelayDirectory> directory;
+    RelayTables relays;
   };
 
+  // These two search both tables.
+  const CallEntry* find_by_name(std::string_view call_name) const;
+  const CallEntry* find_by_id(CallId call_id) const;
+  void observe_release(const CallRecord& record) const;
   const CallEntry& store_call(const CallRecord& record, ByteVector encoded_record);
   CallRecord erase_call(const CallEntry& entry);
   void store_relay(const RelayContact& contact);
@@ -77,9 +97,10 @@ class Ledger {
 
   DeletionObserver observe_deletion_;
   CallTable calls_;
+  CallTable released_calls_;
   Reservations reservations_;
-  std::shared_ptr<const RelayDirectory> directory_;
-  std::shared_ptr<const RelayDirectory> confirmed_directory_;
+  RelayTables relays_;
+  RelayTables confirmed_relays_ = relays_;
   uint64_t applied_sequence_ = 0;
 
   BatchBuilder builder_;

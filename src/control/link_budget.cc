@@ -1,5 +1,7 @@
 #include "control/link_budget.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -75,7 +77,7 @@ LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations, s
 }
 
 std::optional<AudioDemand> LinkBudget::reserve_audio(std::span<const AudioDemand> demands) {
-  std::vector<std::pair<Path, double>> reserved;
+  absl::InlinedVector<std::pair<Path, double>, 6> reserved;
   for (const AudioDemand& demand : demands) {
     if (demand.from == demand.to || demand.kbit_s <= 0) continue;
     const uint32_t direct = demand.from * region_count_ + demand.to;

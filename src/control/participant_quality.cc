@@ -11,27 +11,26 @@ void add_counts(ReceptionCounts& total, const ReceptionCounts& part) {
   for (size_t index = 0; index < kLayerCount; ++index) {
     total.expected_packets[index] += part.expected_packets[index];
     total.on_time_packets[index] += part.on_time_packets[index];
+    total.estimated_packets[index] += part.estimated_packets[index];
   }
   total.longest_audio_gap_ms = std::max(total.longest_audio_gap_ms, part.longest_audio_gap_ms);
   total.bad_window_count += part.bad_window_count;
   total.video_freeze_count += part.video_freeze_count;
+  total.video_freeze_ms += part.video_freeze_ms;
+  total.are_freezes_estimated |= part.are_freezes_estimated;
   total.failover_count += part.failover_count;
+  total.is_final &= part.is_final;
 }
 
 }  // namespace
 
-std::pair<uint64_t, uint64_t> get_reception_progress(const ReceptionCounts& counts) {
-  return {std::accumulate(counts.on_time_packets.begin(), counts.on_time_packets.end(), uint64_t{0}),
-          std::accumulate(counts.expected_packets.begin(), counts.expected_packets.end(), uint64_t{0})};
+uint64_t count_on_time_packets(const ReceptionCounts& counts) {
+  return std::accumulate(counts.on_time_packets.begin(), counts.on_time_packets.end(), uint64_t{0});
 }
 
 bool ParticipantQuality::add_record(const CallQuality& record) {
   auto instance = std::ranges::find(instances_, record.instance_id, &Instance::id);
-  // A relay that does not know the instance most likely had the newest one.
-  if (instance == instances_.end() && !instances_.empty() && (record.instance_id == 0 || instances_.back().id == 0)) {
-    --instance;
-    instance->id = std::max(instance->id, record.instance_id);
-  } else if (instance == instances_.end()) {
+  if (instance == instances_.end()) {
     if (instances_.size() == kMaxInstanceCount) {
       add_counts(instances_[1].counts, instances_[0].counts);
       instances_.erase(instances_.begin());
@@ -39,24 +38,34 @@ bool ParticipantQuality::add_record(const CallQuality& record) {
     }
     instance = instances_.insert(instances_.end(), {record.instance_id});
   }
-  ReceptionCounts& counts = instance->counts;
-  const uint32_t failover_count = std::max(counts.failover_count, record.counts.failover_count);
-  if (get_reception_progress(record.counts) >= get_reception_progress(counts)) counts = record.counts;
-  counts.failover_count = failover_count;
+  const auto get_progress = [](const auto& snapshot) {
+    const ReceptionCounts& counts = snapshot.counts;
+    return std::tuple(counts.is_final, snapshot.uptime_ms, counts.failover_count, count_on_time_packets(counts));
+  };
   // A former primary times out a caller that has gone elsewhere.
-  return record.session.end == SessionEnd::kClosed ||
-         (record.session.end == SessionEnd::kLost && record.counts.failover_count == failover_count);
+  if (get_progress(record) < get_progress(*instance)) return has_left_;
+  const SessionEnd end = record.session.end;
+  *instance = {record.instance_id, record.counts, record.uptime_ms, end};
+  has_left_ |= end == SessionEnd::kClosed ||
+               (end == SessionEnd::kLost && std::ranges::none_of(instances_, &Instance::is_running));
+  return has_left_;
+}
+
+void ParticipantQuality::add_peer_counts(const ReceptionCounts& peer_counts) {
+  if (peer_counts.peer_restart_count > 0 || count_on_time_packets(peer_counts) > 0)
+    heard_instance_count_ = std::max(heard_instance_count_, peer_counts.peer_restart_count + 1);
 }
 
 std::optional<ReceptionCounts> ParticipantQuality::get_total() const {
   if (instances_.empty()) return std::nullopt;
-  ReceptionCounts total;
+  ReceptionCounts total{.is_final = count_reported_instances() >= heard_instance_count_};
   for (const Instance& instance : instances_) add_counts(total, instance.counts);
   return total;
 }
 
 size_t ParticipantQuality::count_sessions() const {
-  return merged_instance_count_ + instances_.size() + get_total().value_or(ReceptionCounts()).failover_count;
+  return std::max<size_t>(count_reported_instances(), heard_instance_count_) +
+         get_total().value_or(ReceptionCounts()).failover_count;
 }
 
 }  // namespace wovenline

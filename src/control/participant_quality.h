@@ -7,28 +7,42 @@
 
 namespace wovenline {
 
-// Orders the counts of one SDK instance in time. Expected packets only break ties, because a caller corrects them.
-std::pair<uint64_t, uint64_t> get_reception_progress(const ReceptionCounts& counts);
+// It never decreases, unlike the counts that include estimates.
+uint64_t count_on_time_packets(const ReceptionCounts& counts);
 
 class ParticipantQuality {
  public:
   struct Instance {
     uint32_t id = 0;
     ReceptionCounts counts;
+    // At the time of counts.
+    uint32_t uptime_ms = 0;
+    // Of its newest record.
+    SessionEnd end = SessionEnd::kOngoing;
+
+    bool is_running() const { return end == SessionEnd::kOngoing || end == SessionEnd::kMoved; }
   };
 
-  // Records may repeat and arrive in any order. Returns whether this one shows that the participant has left.
+  // Records may repeat and arrive in any order. Returns whether one has shown that the participant left.
   bool add_record(const CallQuality& record);
-  // The sum over its SDK instances; nullopt before the first record.
+  // Instances that the peer has heard, and that no relay reports, make the total partial.
+  void add_peer_counts(const ReceptionCounts& peer_counts);
+  bool has_left() const { return has_left_; }
+  // The sum over its SDK instances; nullopt before the first record. It is final if they all are.
   std::optional<ReceptionCounts> get_total() const;
   // One for each instance and each failover, whether or not a relay has reported it.
   size_t count_sessions() const;
   const std::vector<Instance>& get_instances() const { return instances_; }
 
  private:
+  size_t count_reported_instances() const { return merged_instance_count_ + instances_.size(); }
+
   std::vector<Instance> instances_;
   // The oldest instances, which are summed in the first element.
   uint32_t merged_instance_count_ = 0;
+  // The most instances that one instance of the peer has heard.
+  uint32_t heard_instance_count_ = 0;
+  bool has_left_ = false;
 };
 
 }  // namespace wovenline

@@ -1,5 +1,7 @@
 #include "control/placement.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -17,12 +19,13 @@ constexpr uint32_t kCrossPlaneCallers = 8;
 class Placer {
  public:
   Placer(const RegionMap& map, const Reservations& reservations, const LinkBudget& budget, double audio_kbit_s,
-         uint64_t hash)
+         uint32_t caller_cost, uint64_t hash)
       : map_(map),
         regions_(map.get_regions()),
         reservations_(reservations),
         budget_(budget),
         audio_kbit_s_(audio_kbit_s),
+        caller_cost_(caller_cost),
         hash_(hash) {}
 
   std::variant<Placement, PlacementFailure> place_call(std::array<RegionIndex, 2> caller_regions) const {
@@ -47,9 +50,13 @@ class Placer {
            std::min(relay.caller_limit, reservations_.get_caller_count(relay.id));
   }
 
+  // In callers of this call.
   uint32_t get_headroom(const RegionRelay& relay) const {
     const uint32_t limit = std::min(relay.caller_limit, relay.cpu_caller_limit);
-    return limit - std::min(limit, reservations_.get_caller_count(relay.id));
+    const uint32_t spare_count = limit - std::min(limit, reservations_.get_caller_count(relay.id));
+    const uint64_t spare_cost =
+        relay.cpu_capacity - std::min(relay.cpu_capacity, reservations_.get_caller_cost(relay.id));
+    return std::min<uint64_t>(spare_count, spare_cost / caller_cost_);
   }
 
   // The load that relay would have with added_callers more.
@@ -124,11 +131,13 @@ class Placer {
   // without one delivers each duplicate of a protected flow itself, which doubles the audio on the caller's link. Both
   // callers use the same hash, so in regions of equal size their standbys share a plane as their primaries do.
   void add_live_relay(RelayList& relays, RegionIndex serving, RegionIndex region) const {
-    std::vector<RelayId> candidates;
-    for (const auto& [near_index, far_index] : map_.get_link(serving, region).trunks) {
-      const RelayId relay = regions_[region].relays[far_index].id;
-      if (regions_[serving].relays[near_index].id == relays.front() && !relays.contains(relay))
-        candidates.push_back(relay);
+    absl::InlinedVector<RelayId, 32> candidates;
+    const auto get_near_relay = [&](const auto& trunk) { return regions_[serving].relays[trunk.first].id; };
+    const auto& trunks = map_.get_link(serving, region).trunks;
+    for (auto trunk = std::ranges::lower_bound(trunks, relays.front(), {}, get_near_relay);
+         trunk != trunks.end() && get_near_relay(*trunk) == relays.front(); ++trunk) {
+      const RelayId relay = regions_[region].relays[trunk->second].id;
+      if (!relays.contains(relay)) candidates.push_back(relay);
     }
     if (candidates.empty()) {
       std::ranges::copy_if(regions_[region].live_relays, std::back_inserter(candidates),
@@ -208,6 +217,7 @@ class Placer {
   const Reservations& reservations_;
   const LinkBudget& budget_;
   double audio_kbit_s_;
+  uint32_t caller_cost_;
   uint64_t hash_;
 };
 
@@ -216,8 +226,8 @@ class Placer {
 std::variant<Placement, PlacementFailure> place_call(const RegionMap& map, const Reservations& reservations,
                                                      const LinkBudget& budget,
                                                      std::array<RegionIndex, 2> caller_regions, double audio_kbit_s,
-                                                     uint64_t hash) {
-  return Placer(map, reservations, budget, audio_kbit_s, hash).place_call(caller_regions);
+                                                     uint32_t caller_cost, uint64_t hash) {
+  return Placer(map, reservations, budget, audio_kbit_s, caller_cost, hash).place_call(caller_regions);
 }
 
 }  // namespace wovenline

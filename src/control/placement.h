@@ -18,6 +18,6 @@ struct PlacementFailure {
 std::variant<Placement, PlacementFailure> place_call(const RegionMap& map, const Reservations& reservations,
                                                      const LinkBudget& budget,
                                                      std::array<RegionIndex, 2> caller_regions, double audio_kbit_s,
-                                                     uint64_t hash);
+                                                     uint32_t caller_cost, uint64_t hash);
 
 }  // namespace wovenline

@@ -15,7 +15,11 @@ QualityStore::QualityStore(size_t max_entries) : max_entries_(max_entries) {
 }
 
 void QualityStore::add_call(const CallRecord& record) {
-  if (max_entries_ == 0 || by_id_.contains(record.call_id)) return;
+  if (max_entries_ == 0) return;
+  if (const auto known = by_id_.find(record.call_id); known != by_id_.end()) {
+    by_name_.try_emplace(known->second->call_name, known->second);
+    return;
+  }
   if (entries_.size() == max_entries_) {
     const CallQualityEntry& oldest = entries_.front();
     if (find_entry(oldest.call_name) == &oldest) by_name_.erase(oldest.call_name);
@@ -32,7 +36,7 @@ void QualityStore::add_call(const CallRecord& record) {
 void QualityStore::add_record(CallId call_id, ParticipantIndex participant, const ReceptionCounts& total) {
   if (auto found = by_id_.find(call_id); found != by_id_.end()) {
     std::optional<ReceptionCounts>& record = found->second->records[participant];
-    if (!record || get_reception_progress(*record) <= get_reception_progress(total)) record = total;
+    if (!record || count_on_time_packets(*record) <= count_on_time_packets(total)) record = total;
   }
 }
 

@@ -26,10 +26,12 @@ class QualityStore {
   // Past max_entries, the oldest call is dropped.
   explicit QualityStore(size_t max_entries);
 
-  // Remembers the call's names, which its quality records lack. A call that is already known is ignored.
+  // Remembers the call's names, which its quality records lack. A call that is already known keeps its records.
   void add_call(const CallRecord& record);
   // Replaces an older total. That of an unknown call is ignored.
   void add_record(CallId call_id, ParticipantIndex participant, const ReceptionCounts& total);
+  // For a node that has missed a part of the log, in which any name may have been used again.
+  void forget_names() { by_name_.erase(by_name_.begin(), by_name_.end()); }
   // The call of that name that was added last.
   const CallQualityEntry* find_entry(std::string_view call_name) const;
 

@@ -2,17 +2,18 @@
 
 #include <algorithm>
 
+#include "common/limit_counter.h"
 #include "control/trunk_totals.h"
 
 namespace wovenline {
 namespace {
 
-// A lower CPU load is mostly wake-ups, and says little about a relay's speed.
-constexpr double kMinBusyCpuLoad = 0.5;
 // With few callers, load is mostly transit or a stall, so a relay that is not saturated takes this many in any case.
 constexpr double kMinCpuHeadroomCallers = 40;
 // A relay that is down for longer may be gone, and would hold back the release of every call whose tickets list it.
 constexpr Duration kMaxRestartTime = 15s;
+
+const LimitCounter kRegionLimit("regions", "the relays of further regions get no callers");
 
 // By reservations alone, a slow relay would get all new calls of its region whenever it is not saturated.
 void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
@@ -45,11 +46,12 @@ void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
 }  // namespace
 
 RegionMap::RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
-                     const std::vector<ConfiguredLink>& configured_links) {
+                     const std::vector<ConfiguredLink>& configured_links, std::span<const std::string> former_regions) {
   add_relays(now, directory, registry);
   for (const ConfiguredLink& link : configured_links) {
     for (const std::string& name : link.regions) add_region(name);
   }
+  for (const std::string& name : former_regions) add_region(name);
   links_.resize(regions_.size() * regions_.size());
   add_measured_links(now, registry);
   for (const ConfiguredLink& link : configured_links) add_configured_link(link);
@@ -73,7 +75,8 @@ bool RegionMap::has_live_relay() const {
 }
 
 std::optional<RegionIndex> RegionMap::add_region(const std::string& name) {
-  if (regions_.size() < kMaxRegionCount && region_indexes_.try_emplace(name, regions_.size()).second) {
+  if (!region_indexes_.contains(name) && kRegionLimit.check_capacity(regions_.size(), kMaxRegionCount)) {
+    region_indexes_.emplace(name, regions_.size());
     regions_.push_back({.name = name});
   }
   return find_region(name);
@@ -97,6 +100,7 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
     if (state == nullptr || !registry.accepts_callers(now, *state)) continue;
     relay.live = true;
     relay.capacity_callers = state->report.capacity_callers;
+    relay.cpu_capacity = state->report.cpu_capacity.value_or(relay.cpu_capacity);
     if (state->current_cpu_load < kSaturatedCpuLoad) {
       relay.caller_limit = relay.capacity_callers - std::min(relay.capacity_callers, state->count_unreserved_callers());
     }

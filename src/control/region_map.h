@@ -25,6 +25,8 @@ struct RegionRelay {
   double load_scale = 1;
   // The reservations that would saturate a busy relay, by its last report.
   uint32_t cpu_caller_limit = UINT32_MAX;
+  // See LoadReport.
+  uint64_t cpu_capacity = UINT64_MAX;
   // IPv4 and IPv6. Both are false if it has been down for long.
   std::array<bool, 2> has_family{};
   // Its last report was of a drain.
@@ -44,7 +46,7 @@ struct MeshRegion {
 
 // One direction between two regions.
 struct MeshLink {
-  // The usable trunks between live relays, as indexes into the two regions' relays.
+  // The usable trunks between live relays, as indexes into the two regions' relays, sorted by the first.
   std::vector<std::pair<uint16_t, uint16_t>> trunks;
   // Of all its trunks together.
   LinkMeasurement measurement;
@@ -59,7 +61,7 @@ class RegionMap {
  public:
   RegionMap() = default;
   RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
-            const std::vector<ConfiguredLink>& configured_links);
+            const std::vector<ConfiguredLink>& configured_links, std::span<const std::string> former_regions = {});
 
   const std::vector<MeshRegion>& get_regions() const { return regions_; }
   std::optional<RegionIndex> find_region(std::string_view name) const;

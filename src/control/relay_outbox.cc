@@ -2,11 +2,15 @@
 
 #include <utility>
 
+#include "common/limit_counter.h"
+
 namespace wovenline {
 namespace {
 
 // Per relay and kind. It exceeds the calls of a full relay, and bounds what accumulates for a dead one.
 constexpr size_t kMaxPendingUpdates = 16'384;
+
+const LimitCounter kOutboxLimit("relay_updates", "deletions and rate changes reach a relay up to 9 s late");
 
 // The same on every node, and never 0, which is the version of a relay that has just started.
 uint64_t hash_directory(const RelayDirectory& directory) {
@@ -39,8 +43,13 @@ ControlUpdate RelayOutbox::take_update(const LoadReport& report,
   if (hashed_directory_ != directory) {
     hashed_directory_ = directory;
     membership_version_ = hash_directory(*directory);
+    std::erase_if(updates_, [&](const auto& entry) { return !directory->contains(entry.first); });
   }
   ControlUpdate update = std::exchange(updates_[report.contact.id], {});
+  // Counted only here, because the updates of a dead relay are not needed.
+  if (std::max(update.revoked_calls.size(), update.rate_updates.size()) == kMaxPendingUpdates)
+    kOutboxLimit.record_overflow();
+  if (update.policy && update.policy->compute_version() == report.policy_version) update.policy.reset();
   update.membership_version = membership_version_;
   if (report.membership_version != membership_version_) {
     for (const auto& [id, contact] : *directory) {

@@ -10,6 +10,7 @@ namespace wovenline {
 class RelayOutbox {
  public:
   void add_revocation(RelayId relay, CallId call_id);
+  void set_policy(RelayId relay, const TrafficPolicy& policy) { updates_[relay].policy = policy; }
   void add_rate_update(RelayId relay, const RateUpdate& update);
   ControlUpdate take_update(const LoadReport& report, const std::shared_ptr<const RelayDirectory>& directory);
   void clear_updates() { updates_.clear(); }

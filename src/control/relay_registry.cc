@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/caller_cost.h"
+
 namespace wovenline {
 namespace {
 
@@ -84,8 +86,15 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
   if (relays_.size() >= kMaxRelayCount && !relays_.contains(report.contact.id)) return false;
   RelayState& state = relays_[report.contact.id];
   const bool restarted = add_to_series(now, report, state);
+  if (const auto assignment = assignment_times_.extract(report.contact.id);
+      assignment && now - assignment.mapped() <= kMaxContinuousGap) {
+    // The series covers the relay's whole life, so a new relay delays no release.
+    ReportSeries& series = state.series.back();
+    series.first_time = kDistantPast;
+    for (Instant& time : series.slice_report_times) time = std::max(time, assignment.mapped());
+  }
   if (restarted || state.is_silent(now) || state.report.ready != report.ready ||
-      state.report.draining != report.draining) {
+      state.report.draining != report.draining || is_capacity_drop(state.report.cpu_capacity, report.cpu_capacity)) {
     ++change_count_;
   }
   state.report_delay = estimate_report_delay(now, report, state);
@@ -93,6 +102,8 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
   state.report = report;
   state.report.active_calls = {};
   state.report.ended_calls = {};
+  state.report.status_changes = {};
+  if (now - state.report_time > kOverdueTimeout) state.overdue_report_time = now;
   state.report_time = now;
   state.reserved_caller_count = reserved_caller_count;
   for (const LinkMeasurement& link : report.links) {
@@ -105,12 +116,18 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
 void RelayRegistry::remove_relay(RelayId relay) {
   change_count_ += relays_.erase(relay);
   reached_relays_.erase(relay);
+  assignment_times_.erase(relay);
   reachable_times_[relay] = kDistantPast;
 }
 
 const RelayState* RelayRegistry::find_relay(RelayId relay) const {
   const auto found = relays_.find(relay);
   return found == relays_.end() ? nullptr : &found->second;
+}
+
+Instant RelayRegistry::get_coverage_time(RelayId relay) const {
+  if (const RelayState* state = find_relay(relay)) return state->get_coverage_time();
+  return assignment_times_.contains(relay) ? assignment_times_.at(relay) : kDistantPast;
 }
 
 bool RelayRegistry::is_reachable(Instant now, RelayId relay) const {

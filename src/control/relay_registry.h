@@ -8,7 +8,7 @@
 
 namespace wovenline {
 
-// Four times the largest mesh that routing is designed for. Reports of further relays are ignored.
+// Four times the largest mesh that routing is designed for.
 inline constexpr size_t kMaxRelayCount = 4096;
 // A report is overdue after its interval plus slack for scheduling and for the network.
 inline constexpr Duration kOverdueTimeout = kLoadReportInterval * 8 / 5;
@@ -32,6 +32,8 @@ struct RelayState {
   // Without its lists of calls.
   LoadReport report;
   Instant report_time = kDistantPast;
+  // Of the last report that was overdue.
+  Instant overdue_report_time = kDistantPast;
   // How much longer than usual the report took to arrive, as when TCP delivers it after an outage.
   Duration report_delay{};
   // report.cpu_load is smoothed over about one report interval. In a burst of callers, this makes up for that lag.
@@ -57,12 +59,16 @@ class RelayRegistry {
  public:
   // Returns false if the registry is full.
   bool record_report(Instant now, const LoadReport& report, uint32_t reserved_caller_count);
+  // The relay has just got a new ID, so it has carried no call until now.
+  void record_assignment(Instant now, RelayId relay) { assignment_times_[relay] = now; }
   // For a report that arrived before the ledger was complete. The relay has reported.
   void set_reserved_caller_count(RelayId relay, uint32_t count) { relays_.at(relay).reserved_caller_count = count; }
   void remove_relay(RelayId relay);
 
   const std::map<RelayId, RelayState>& get_relays() const { return relays_; }
   const RelayState* find_relay(RelayId relay) const;
+  // RelayState::get_coverage_time, also for a relay that has not reported.
+  Instant get_coverage_time(RelayId relay) const;
   // Whether another relay has just reported a usable trunk to `relay`, which itself may never have reported.
   bool is_reachable(Instant now, RelayId relay) const;
   // The relays that have been reachable since this node started, and when each last was.
@@ -84,6 +90,8 @@ class RelayRegistry {
   std::map<RelayId, RelayState> relays_;
   std::vector<Instant> reachable_times_ = std::vector<Instant>(size_t{UINT16_MAX} + 1, kDistantPast);
   std::set<RelayId> reached_relays_;
+  // Of the relays that have not reported since.
+  std::map<RelayId, Instant> assignment_times_;
   uint64_t change_count_ = 0;
 };
 

@@ -16,6 +16,11 @@ std::vector<std::string> ReportRouter::record_direct_report(Instant now, RelayId
 }
 
 bool ReportRouter::record_digest(Instant now, RelayId relay, uint64_t digest) {
+  // Relays are replaced all the time, so each new one removes the silent ones.
+  if (!histories_.contains(relay))
+    std::erase_if(histories_, [&](const auto& entry) {
+      return now - std::max(entry.second.digests.front().first, entry.second.direct_time) > kSilenceTimeout;
+    });
   auto& digests = histories_[relay].digests;
   for (const auto& [time, earlier_digest] : digests) {
     if (earlier_digest == digest && now - time <= kSilenceTimeout) return false;

@@ -92,6 +92,7 @@ uint64_t hash_participants(const std::array<Participant, 2>& participants) {
     hash = combine_hashes(hash, hash_bytes(to_bytes(participant.region)));
     for (uint32_t rate : participant.rates_kbit_s) hash = combine_hashes(hash, rate);
     if (participant.max_access_asymmetry) hash = combine_hashes(hash, participant.max_access_asymmetry->count());
+    if (participant.turn_audio_types) hash = combine_hashes(hash, hash_bytes(participant.turn_audio_types->bits));
   }
   return hash;
 }

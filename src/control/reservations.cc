@@ -1,5 +1,7 @@
 #include "control/reservations.h"
 
+#include "wire/caller_cost.h"
+
 namespace wovenline {
 namespace {
 
@@ -10,6 +12,10 @@ constexpr uint32_t kAudioOverheadKbitS = 28;
 
 uint32_t get_reserved_audio_kbit_s(const Participant& participant) {
   return participant.rates_kbit_s[to_index(Layer::kAudio)] + kAudioOverheadKbitS;
+}
+
+uint32_t get_reserved_caller_cost(const CallRecord& record) {
+  return estimate_caller_cost(record.participants[0].rates_kbit_s, record.participants[1].rates_kbit_s);
 }
 
 void Reservations::visit_audio_rates(const std::function<void(Endpoint, Endpoint, int64_t)>& visit) const {
@@ -26,6 +32,7 @@ void Reservations::adjust_totals(const CallRecord& record, int sign) {
     total->second += sign * int64_t{get_reserved_audio_kbit_s(record.participants[index])};
     if (total->second == 0) audio_kbit_s_.erase(total);
     caller_counts_[record.placement[index].front()] += sign;
+    caller_costs_[record.placement[index].front()] += sign * int64_t{get_reserved_caller_cost(record)};
   }
 }
 

@@ -1,4 +1,5 @@
 #include "control/admission_fixture.h"
+#include "support/limit_overflows.h"
 
 namespace wovenline {
 namespace {
@@ -43,6 +44,26 @@ TEST_F(CallHistoryTest, RecordWaitsForTheSessionOfALostPrimaryAndIsTakenOnce) {
   EXPECT_TRUE(take_calls_after(6min).empty());
 }
 
+TEST_F(CallHistoryTest, InstancesThatOnlyThePeerReportsMakeTheRecordPartial) {
+  const CallRecord record = start_call();
+  report_session(1, {record.call_id, 0, {.is_final = true}});
+  report_session(3, {record.call_id, 1, {.peer_restart_count = 1, .is_final = true}});
+  delete_call(record);
+  const CallHistory history = take_calls_after(15s).at(0);
+  EXPECT_FALSE(history.qualities[0].get_total().value().is_final);
+  EXPECT_TRUE(history.qualities[1].get_total().value().is_final);
+  EXPECT_EQ(history.omitted_session_count, 1);
+}
+
+TEST_F(CallHistoryTest, EventOfADeletionSurvivesAReloadOfTheLedger) {
+  const CallRecord record = start_call();
+  service_->take_ended_calls(now_, true);
+  delete_call(record);
+  service_->clear_ledger();
+  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+  EXPECT_EQ(take_calls_after(16s).size(), 1);
+}
+
 TEST_F(CallHistoryTest, RepeatedSessionCountsOnce) {
   const CallRecord record = start_call();
   for (const uint64_t record_id : {8, 7, 8, 7}) report_session(1, {.call_id = record.call_id, .record_id = record_id});
@@ -80,6 +101,43 @@ TEST_F(CallHistoryTest, UnansweredCallIsRecordedByTheLeaderAndNotAgainAfterARest
   for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
   service_->become_leader(now_);
   EXPECT_TRUE(take_calls_after(15s).empty());
+}
+
+TEST_F(CallHistoryTest, SessionOfAReopeningIsRecordedAfterItsRelayWasCutOff) {
+  const CallRecord record = start_call();
+  for (const ParticipantIndex index : {0, 1})
+    report_session(1, {.call_id = record.call_id, .participant = index, .instance_id = 1});
+  delete_call(record);
+  silent_relays_ = {1};
+  run_for(5s);
+  silent_relays_ = {};
+  EXPECT_EQ(take_calls_after(15s).at(0).sessions.size(), 2);
+  EXPECT_TRUE(take_calls_after(1min).empty());
+  report_session(1, {.call_id = record.call_id, .instance_id = 2});
+  EXPECT_EQ(take_calls_after(0s).at(0).sessions.size(), 3);
+}
+
+TEST_F(CallHistoryTest, SessionOfAReopeningIsRecordedAfterALostRevocation) {
+  const CallRecord record = start_call();
+  for (const ParticipantIndex index : {0, 1})
+    report_session(1, {.call_id = record.call_id, .participant = index, .instance_id = 1});
+  delete_call(record);
+  EXPECT_EQ(take_calls_after(3s).at(0).sessions.size(), 2);
+  EXPECT_TRUE(take_calls_after(7s).empty());
+  report_session(1, {.call_id = record.call_id, .instance_id = 2});
+  EXPECT_EQ(take_calls_after(0s).at(0).sessions.size(), 3);
+}
+
+// Each call fails over, as in a restart of the fleet.
+TEST(CallHistoryTableTest, TableHoldsEveryAdmittedCallAndCountsAnOverflow) {
+  constexpr size_t kMaxCalls = 10'000;
+  const LimitOverflows overflows("call_histories");
+  const Instant now{1h};
+  CallHistoryTable table(now, kMaxCalls);
+  CallId call_count = 0;
+  while (overflows.get_count() == 0)
+    table.add_session(now, {1, now, {.call_id = ++call_count, .session = {.end = SessionEnd::kOngoing}}});
+  EXPECT_EQ(call_count - 1, 2 * kMaxCalls + 500'000);
 }
 
 }  // namespace

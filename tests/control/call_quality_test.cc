@@ -4,7 +4,6 @@
 #include "admission_fixture.h"
 #include "runtime/control/call_record_json.h"
 #include "runtime/operator/call_record_files.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -61,7 +60,8 @@ TEST_F(CallQualityTest, LastKnownCountsAreKeptIfTheLastPrimaryCrashes) {
   report_session(2, kOngoing, make_counts(110, 105, 1));
   report_session(1, kLost, make_counts(100, 100));
   delete_call();
-  EXPECT_EQ(take_record_after(15s)["omitted_sessions"], 1);
+  // One is that of the peer, whose packets were received.
+  EXPECT_EQ(take_record_after(15s)["omitted_sessions"], 2);
   EXPECT_EQ(find_quality(), make_counts(110, 105, 1));
 }
 
@@ -112,18 +112,41 @@ TEST_F(CallQualityTest, LaggingFollowerDatesADeletionByItsSessionsUntilAnotherNo
   EXPECT_EQ(records.at(0), record);
 }
 
-TEST_F(CallQualityTest, RecordWithoutAnInstanceIsNotAnotherInstance) {
-  report_session(1, kMoved, make_counts(100, 100, 1), 0);
-  report_session(2, kMoved, make_counts(200, 200, 2), 7);
-  report_session(1, kClosed, make_counts(300, 300, 2), 0);
-  EXPECT_EQ(find_quality(), make_counts(300, 300, 2));
+TEST_F(CallQualityTest, IsCompleteOnlyWithTheFinalCountsOfEveryInstance) {
+  const auto make_final_counts = [](uint32_t count) {
+    ReceptionCounts counts = make_counts(count, count);
+    counts.is_final = true;
+    return counts;
+  };
+  report_session(1, kReplaced, make_counts(100, 100));
+  report_session(1, kClosed, make_final_counts(300), 2);
+  EXPECT_EQ(find_quality(), make_counts(400, 400));
+  report_session(1, kReplaced, make_final_counts(120));
+  EXPECT_EQ(find_quality(), make_final_counts(420));
+  report_session(1, kOngoing, make_counts(0, 0), 3);
+  EXPECT_EQ(find_quality(), make_counts(420, 420));
 }
 
-TEST_F(CallQualityTest, OpeningsWithoutAnInstanceAreExpectedToCountAsOne) {
-  report_session(1, kClosed, make_counts(200, 150), 0);
-  report_session(1, kClosed, make_counts(300, 300), 0);
-  ASSERT_TRUE(find_quality());
-  report_expected_failure(find_quality() != make_counts(500, 450), "K237: quality has one opening of an SDK of 0.2.0");
+TEST_F(CallQualityTest, TimeoutOfAnEarlierInstanceIsNotTheEnd) {
+  report_session(2, kOngoing, make_counts(10, 10), 2);
+  report_session(1, kLost, make_counts(100, 100));
+  EXPECT_EQ(find_quality(), std::nullopt);
+}
+
+TEST_F(CallQualityTest, NameIsForgottenOnlyIfAReloadSkipsBatches) {
+  report_session(1, kClosed, make_counts(98, 98));
+  delete_call();
+  const std::vector<ByteVector> earlier_batches = log_;
+  execute_request(make_put("one"));
+  execute_request({CallMethod::kDelete, "one"});
+  execute_request(make_put("two"));
+  service_.emplace(config_, now_, entropy_);
+  for (const ByteVector& batch : earlier_batches) ASSERT_TRUE(service_->apply_batch(batch));
+  for (const bool skips_batches : {false, true}) {
+    service_->clear_ledger();
+    ASSERT_TRUE(service_->apply_batch(skips_batches ? log_.back() : earlier_batches.back()));
+    EXPECT_EQ(service_->get_quality_store().find_entry("one") == nullptr, skips_batches);
+  }
 }
 
 TEST_F(CallQualityTest, SavedSessionsIncludeTheCountsOfOmittedOnes) {
@@ -135,7 +158,8 @@ TEST_F(CallQualityTest, SavedSessionsIncludeTheCountsOfOmittedOnes) {
   for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
   service_->become_leader(now_);
   delete_call();
-  EXPECT_EQ(take_record_after(15s)["omitted_sessions"], 2);
+  // One is that of the peer, whose packets were received.
+  EXPECT_EQ(take_record_after(15s)["omitted_sessions"], 3);
   EXPECT_EQ(find_quality(), make_counts(100, 100));
 }
 

@@ -155,6 +155,15 @@ TEST_F(PlacementTest, GradualRiseOfTheLoadSaturatesARelayOnlyIfItExtrapolatesToF
   EXPECT_THAT(count_relays(offer_calls(10), 0), testing::Not(testing::Contains(testing::Key(1))));
 }
 
+TEST_F(PlacementTest, BurstFillsExactlyTheCpuCapacityBeforeAnyCallerAttaches) {
+  add_two_regions(2);
+  start_leader();
+  const uint64_t caller_cost = get_reserved_caller_cost(offer_calls(1).front());
+  for (const RelayId relay : {1, 2, 3, 4}) mesh_.get_report(relay).cpu_capacity = 25 * caller_cost + caller_cost / 2;
+  run_for(1s);
+  EXPECT_EQ(offer_calls(300).size(), 49);
+}
+
 TEST_F(PlacementTest, RelaysThatAreDownOrCutOffFillTheUnusedSpares) {
   add_two_regions();
   mesh_.add_region("cut", 1);

@@ -1,10 +1,12 @@
 // The operator's views show nothing that is old or of another call, and keep what is down.
 #include "admission_fixture.h"
+#include "runtime/control/call_inspector.h"
 #include "runtime/control/mesh_json.h"
 #include "runtime/control/trunk_history.h"
 #include "runtime/http/http_server.h"
 #include "runtime/operator/mesh_problems.h"
 #include "runtime/operator/mesh_views.h"
+#include "support/proving_handler.h"
 
 namespace wovenline {
 namespace {
@@ -56,6 +58,11 @@ TEST_F(MeshViewTest, DiagnosticsHaveOnlyTheRoutesAndLayersOfTheCall) {
 TEST_F(MeshViewTest, SilentCallerAndLossyDownlinkAreFindings) {
   EXPECT_THAT(describe_diagnostics({{"silence_ms", 4000}})["findings"].dump(), HasSubstr("p1 has been silent"));
   EXPECT_THAT(describe_diagnostics({{"downlink_loss_percent", 13}})["findings"].dump(), HasSubstr("p1 loses 13"));
+}
+
+TEST_F(MeshViewTest, OnlyCurrentPolicingIsAFinding) {
+  EXPECT_EQ(describe_diagnostics({{"policed_packets", 9}, {"exceeds_ticket", false}})["findings"].size(), 0);
+  EXPECT_THAT(describe_diagnostics({{"exceeds_ticket", true}})["findings"].dump(), HasSubstr("p1 sends more than"));
 }
 
 TEST_F(MeshViewTest, LinksOfADeadRegionStayAsDown) {
@@ -158,10 +165,27 @@ TEST_F(MeshViewTest, LinksAndRoutesNameARelayWithoutACurrentReport) {
   run_for(3s);
   const HttpServer node(
       {.address = {*IpAddress::parse_text("127.0.0.1"), 0}},
-      [body = describe_view().dump()](const HttpRequest&, const HttpResponder& respond) { respond({.body = body}); });
+      add_server_proof("", [body = describe_view().dump()](const HttpRequest&, const HttpResponder& respond) {
+        respond({.body = body});
+      }));
   ControlClient client({{"http://" + node.get_local_address().to_string()}});
   EXPECT_THAT(fetch_links_view(client, {})["problems"].dump(), HasSubstr("a-1"));
   EXPECT_THAT(fetch_routes_view(client, {})["problems"].dump(), HasSubstr("a-1"));
+}
+
+TEST_F(MeshViewTest, FaultyClockIsAProblemAndAnImpreciseOneOnlyBesideDegradedCallers) {
+  const auto list_problems = [&](ClockCondition condition, uint32_t degraded_caller_count) {
+    mesh_.get_report(1).clock_condition = condition;
+    mesh_.get_report(1).degraded_caller_count = degraded_caller_count;
+    run_for(1s);
+    json view = describe_view();
+    view["control_nodes"] = json::array();
+    return json(list_mesh_problems(view)).dump();
+  };
+  EXPECT_THAT(list_problems(ClockCondition::kContradicted, 0), HasSubstr("Relay a-0 has a wall clock that"));
+  EXPECT_THAT(list_problems(ClockCondition::kWrongRate, 0), HasSubstr("Relay a-0 has a monotonic clock that"));
+  EXPECT_THAT(list_problems(ClockCondition::kImprecise, 1), HasSubstr("Relay a-0 has no precise clock"));
+  EXPECT_THAT(list_problems(ClockCondition::kImprecise, 0), testing::Not(HasSubstr("clock")));
 }
 
 TEST_F(MeshViewTest, SilentCallersAreAProblem) {
@@ -170,6 +194,38 @@ TEST_F(MeshViewTest, SilentCallersAreAProblem) {
   json view = describe_view();
   view["control_nodes"] = json::array();
   EXPECT_THAT(list_mesh_problems(view), testing::Contains(HasSubstr("Relay a-0 has 2 silent callers")));
+}
+
+TEST_F(MeshViewTest, CallersAreUnknownUntilEveryRelayHasAnswered) {
+  const CallRecord record = execute_request(make_put("one")).record;
+  CallInspector inspector;
+  const auto list_findings = [&] {
+    const MeshSnapshot snapshot = take_mesh_snapshot(*service_, now_);
+    const InspectionResult result = inspector.inspect_call(now_, record.call_id);
+    return describe_call_diagnostics(snapshot, record, {}, result.callers, now_,
+                                     count_other_reporting_relays(snapshot, result.answering_relays))["findings"]
+        .dump();
+  };
+  for (const RelayId relay : {1, 2, 3, 4}) {
+    EXPECT_THAT(list_findings(), HasSubstr("2 of the 2 callers is unknown"));
+    inspector.exchange_with_relay(now_, {.contact = {relay}, .call_descriptions = {{record.call_id, "[]"}}});
+    // Further calls do not displace a running inspection.
+    for (CallId call_id = 1; call_id <= kMaxInspectedCallCount; ++call_id) inspector.inspect_call(now_, call_id);
+  }
+  EXPECT_THAT(list_findings(), HasSubstr("0 of the 2 callers are attached"));
+}
+
+TEST_F(MeshViewTest, ProblemsNameALossyLinkAndPutCausesFirst) {
+  mesh_.get_report(1).degraded_caller_count = 3;
+  mesh_.set_running(4, false);
+  mesh_.modify_trunks("a", "b", [](LinkMeasurement& link) { link.loss_fraction = 0.3; });
+  mesh_.modify_trunks("b", "a", [](LinkMeasurement& link) { link.loss_fraction = 0.05; });
+  run_for(3s);
+  json view = describe_view();
+  view["control_nodes"] = {{{"name", "c"}, {"state", "serving"}, {"problem", nullptr}, {"is_leader", true}}};
+  EXPECT_THAT(list_mesh_problems(view),
+              testing::ElementsAre("Relay b-1 is down.", HasSubstr("The link from a to b loses 30"),
+                                   "Relay a-0 has 3 degraded callers."));
 }
 
 }  // namespace

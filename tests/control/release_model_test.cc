@@ -1,5 +1,6 @@
-// Random faults of relays and leaders, under callers that move between relays. No live call may be released, and every
-// other call must be once the faults have ended.
+// Random faults of relays and leaders, under callers that move between relays. No live call may be released, unless a
+// relay that has carried it since its last report has expired, and then its next report must restore it. Every other
+// call must be released once the faults have ended.
 #include "admission_fixture.h"
 
 namespace wovenline {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr Duration kIdleTimeout = 20s;
 constexpr Duration kFaultDuration = 10min;
+constexpr Duration kExpiryTimeout = 10 * kIdleTimeout;
 
 enum class RelayCondition : uint8_t { kHealthy, kReportsBlocked, kPartitioned, kDraining, kStopped };
 
@@ -18,6 +20,14 @@ struct ModelRelay {
   std::vector<std::pair<CallId, Instant>> closed_calls;
 };
 
+struct RelayAbsence {
+  // Since any node last reached the relay, and the part of that in which its region reported.
+  Duration duration{};
+  Duration observed_duration{};
+  bool has_reported_drain = false;
+  bool has_expired = false;
+};
+
 struct ModelCall {
   CallRecord record;
   RelayId relay = kNoRelay;
@@ -25,6 +35,9 @@ struct ModelCall {
   bool knows_all_relays = false;
   Instant next_step_time;
   Instant last_carried_time;
+  // The relays that have carried the call since a report last listed it, and whether one of them has expired.
+  std::set<RelayId> unreported_relays;
+  bool may_be_released = false;
 };
 
 class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInterface<int> {
@@ -82,6 +95,7 @@ class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInter
     if (relay.condition == RelayCondition::kStopped || relay.condition == RelayCondition::kDraining) return;
     relay.new_calls.push_back({call.record.call_id});
     call.relay = id;
+    call.unreported_relays.insert(id);
     call.knows_all_relays = true;
     call.next_step_time = now_ + draw_duration();
   }
@@ -114,6 +128,42 @@ class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInter
     for (const auto& [call_id, time] : std::exchange(relay.closed_calls, {}))
       report->ended_calls.push_back({call_id, 0, {}, {.age_ms = static_cast<uint32_t>((now_ - time) / 1ms)}});
     service_->receive_load_report(now_, *report);
+    region_report_times_[mesh_.get_region(id)] = now_;
+    absences_[id].has_reported_drain = report->draining;
+    for (const ActiveCall& call : report->active_calls) check_reported_call(id, call.call_id);
+  }
+
+  void check_reported_call(RelayId id, CallId call_id) {
+    EXPECT_NE(service_->get_ledger().get_calls().find_by_id(call_id), nullptr)
+        << "a call of relay " << id << " was not restored";
+    for (ModelCall& call : calls_) {
+      if (call.record.call_id != call_id) continue;
+      call.unreported_relays = {call.relay};
+      call.may_be_released = false;
+    }
+  }
+
+  // The model measures each absence itself, so that a premature expiry excuses no release.
+  void check_expiries() {
+    for (const auto& [id, relay] : relays_) {
+      RelayAbsence& absence = absences_[id];
+      if (relay.condition != RelayCondition::kStopped && relay.condition != RelayCondition::kPartitioned) {
+        absence.duration = absence.observed_duration = 0s;
+      } else {
+        absence.duration += kLoadReportInterval;
+        if (now_ - region_report_times_[mesh_.get_region(id)] <= kSilenceTimeout)
+          absence.observed_duration += kLoadReportInterval;
+      }
+      const bool has_expired = !service_->get_ledger().get_directory()->contains(id);
+      if (has_expired && !absence.has_expired) {
+        EXPECT_GE(absence.has_reported_drain ? absence.duration : absence.observed_duration, kExpiryTimeout)
+            << "relay " << id << " expired early";
+      }
+      absence.has_expired = has_expired;
+      // The expiry of a drained relay in a silent region excuses no release.
+      if (!has_expired || absence.observed_duration < kExpiryTimeout) continue;
+      for (ModelCall& call : calls_) call.may_be_released |= call.unreported_relays.contains(id);
+    }
   }
 
   void run_step() {
@@ -130,10 +180,13 @@ class ReleaseModelTest : public AdmissionFixture, public testing::WithParamInter
     for (const auto& [id, relay] : relays_) send_report(id);
     service_->poll(now_);
     store_batches();
+    check_expiries();
   }
 
   Random random_{static_cast<uint64_t>(GetParam())};
   std::map<RelayId, ModelRelay> relays_;
+  std::map<RelayId, RelayAbsence> absences_;
+  std::map<std::string, Instant> region_report_times_;
   std::vector<ModelCall> calls_;
 };
 
@@ -142,7 +195,9 @@ TEST_P(ReleaseModelTest, ReleasesOnlyAbandonedCalls) {
   for (const Instant end_time = now_ + kFaultDuration; now_ < end_time;) {
     run_step();
     for (const ModelCall& call : calls_) {
-      ASSERT_NE(service_->get_ledger().get_calls().find_by_id(call.record.call_id), nullptr)
+      const Ledger& ledger = service_->get_ledger();
+      if (call.may_be_released && ledger.get_released_calls().find_by_id(call.record.call_id) != nullptr) continue;
+      ASSERT_NE(ledger.get_calls().find_by_id(call.record.call_id), nullptr)
           << "call " << call.record.call_name << " was released on relay " << call.relay;
     }
   }

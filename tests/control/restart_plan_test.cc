@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "support/expected_failure.h"
-
 namespace wovenline {
 namespace {
 
@@ -58,14 +56,17 @@ TEST(RestartPlanTest, NewestDiskStartsAloneIfAVoterIsOutsideTheRound) {
   }
 }
 
-// A known issue. Only the coordinator's memory tells that the start alone committed the entries after 60.
 TEST(RestartPlanTest, IntactDisksRestartIfTheCoordinatorCrashedDuringTheSoleStartOfADamagedOne) {
   NodeDisk damaged = make_disk("a", 1, 4, 90, {1});
   damaged.damage = "its copy of the ledger is damaged";
-  if (damaged.state) damaged.state->commit_index = 90;
+  damaged.state.value().commit_index = 90;
+  damaged.state.value().commit_index_before_sole_start = 60;
   const RestartPlan plan = plan_restart({damaged, make_disk("b", 2, 3, 60), make_disk("c", 3, 3, 60)});
   ASSERT_THAT(plan.starter_names, ElementsAre("b", "c"));
-  report_expected_failure(!plan.problem.empty(), "a crash while a damaged disk starts alone needs recover");
+  EXPECT_EQ(plan.problem, "");
+  damaged.state.value().commit_index_before_sole_start = 61;
+  EXPECT_THAT(plan_restart({damaged, make_disk("b", 2, 3, 60), make_disk("c", 3, 3, 60)}).problem,
+              HasSubstr("only the damaged disk of a has the committed entry 61"));
 }
 
 TEST(RestartPlanTest, EmptyStarterOfAnEarlierRoundDoesNotCountAsData) {

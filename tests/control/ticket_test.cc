@@ -85,7 +85,8 @@ TEST_P(TicketPropertyTest, TruncatedOrMistypedTicketIsRejectedWithItsCause) {
   }
   EXPECT_THAT([] { decode_ticket(" \n"); }, ThrowsMessage<InputError>(HasSubstr("empty")));
   EXPECT_THAT([&] { decode_ticket("wvl1" + text.substr(4)); }, ThrowsMessage<InputError>(HasSubstr("upgrade")));
-  EXPECT_THAT([&] { decode_ticket("wvl3" + text.substr(4)); }, ThrowsMessage<InputError>(HasSubstr("version")));
+  EXPECT_THAT([&] { decode_ticket("wvl2" + text.substr(4)); }, ThrowsMessage<InputError>(HasSubstr("version 2, but")));
+  EXPECT_THAT([&] { decode_ticket("wvl4" + text.substr(4)); }, ThrowsMessage<InputError>(HasSubstr("version")));
   EXPECT_THAT([&] { decode_ticket(text.substr(0, 105)); }, ThrowsMessage<InputError>(HasSubstr("truncated")));
   EXPECT_THAT([&] { decode_ticket(text + std::string(5000, 'A')); }, ThrowsMessage<InputError>(HasSubstr("longer")));
 }
@@ -120,7 +121,7 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
                     .slice_index = 15,
                     .active_calls = {{random_(), 3, 77}, {random_()}},
                     .membership_version = 5,
-                    .ended_calls = {{random_(), 1, {{9, 8}, {7, 6}, 120, 1}, {}, 11, 12}},
+                    .ended_calls = {{random_(), 1, {{9, 8}, {7, 6}, {2}, 120, 1}, {}, 11, 12}},
                     .slice_count = 3,
                     .ticket_time = MeshTime{1'800'000'000s},
                     .moved_caller_count = 4,

@@ -15,6 +15,7 @@
 #include "runtime/support/key_file.h"
 #include "support/tcp_client.h"
 #include "wire/load_report_codec.h"
+#include "wire/region_probe.h"
 
 namespace wovenline {
 namespace {
@@ -182,7 +183,7 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
   cluster_.modify_mesh([&](SyntheticMesh& mesh) {
     LoadReport& report = mesh.get_report(get_ticket(call, 0).relays[0].id);
     report.routes = {{{report.contact.id, get_ticket(call, 1).relays[0].id}, 1}};
-    report.ended_calls = {{call_id, 1, {{200}, {199}, 80, 2}}};
+    report.ended_calls = {{call_id, 1, {{200}, {199}, {}, 80, 2}}};
   });
   cluster_.wait_until("the report arrives",
                       [&] { return !expect_status(200, "GET", "/v1/calls/one/diagnostics")["routes"].empty(); });
@@ -211,13 +212,28 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
   EXPECT_EQ(expect_status(200, "GET", "/v1/calls")["calls"].size(), 1);
   expect_status(400, "GET", "/v1/calls?limit=0");
   EXPECT_EQ(expect_status(200, "GET", "/v1/mesh")["relays"].size(), 5);
+  const json regions = expect_status(200, "GET", "/v1/regions");
+  EXPECT_EQ(regions["regions"], json({"a", "b", "small"}));
+  EXPECT_EQ(decode_probe_list(regions["probe_list"].get<std::string>()).regions.size(), 3);
   EXPECT_FALSE(expect_status(200, "GET", "/v1/mesh?details=false").contains("links"));
   for (const char* path : {"/v1/status", "/healthz", "/readyz"}) expect_status(200, "GET", path);
+  const std::string policy = R"({"rules": [{"region": "b", "drain": false, "transit": false}]})";
+  EXPECT_EQ(expect_status(200, "PATCH", "/v1/policy", policy), json::parse(policy));
+  EXPECT_EQ(expect_status(200, "GET", "/v1/policy")["rules"], json::parse(policy)["rules"]);
+  expect_status(400, "PATCH", "/v1/policy", R"({"rules": [{"relay": "absent", "drain": true}]})");
+  expect_status(413, "PATCH", "/v1/policy", std::string(20'000, ' '));
+  const std::string cursor = expect_status(200, "GET", "/v1/events")["next_cursor"];
+  const CallId live_call_id = get_ticket(expect_status(200, "GET", "/v1/calls/fits"), 0).call_id;
+  cluster_.modify_mesh([&](SyntheticMesh& mesh) { mesh.get_report(1).status_changes = {{live_call_id}}; });
+  cluster_.wait_until("the event is written",
+                      [&] { return !expect_status(200, "GET", "/v1/events?cursor=" + cursor)["events"].empty(); });
+  expect_status(400, "GET", "/v1/events?cursor=0");
   expect_status(409, "DELETE", "/v1/relays/1");
   expect_status(204, "DELETE", "/v1/relays/99");
   expect_status(400, "DELETE", "/v1/relays/first");
   for (const char* method : {"PUT", "PATCH"}) expect_status(413, method, "/v1/calls/one", std::string(20'000, ' '));
-  for (const char* path : {"/v1/status", "/v1/mesh", "/v1/call-records"}) expect_status(401, "GET", path, "", "wrong");
+  for (const char* path : {"/v1/status", "/v1/mesh", "/v1/regions", "/v1/call-records"})
+    expect_status(401, "GET", path, "", "wrong");
 
   const std::vector<std::array<std::string, 3>> call_requests{
       {"PUT", "", make_call_body()}, {"PATCH", "", patch},       {"GET", "", ""}, {"DELETE", "", ""},
@@ -229,7 +245,12 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
   }
   for (size_t offset : {1, 2}) cluster_.kill_node((node_ + offset) % 3);
   for (const auto& [method, suffix, body] : call_requests) expect_status(503, method, "/v1/calls/one" + suffix, body);
-  for (const auto& [method, path] : {std::pair("GET", "/v1/calls"), std::pair("DELETE", "/v1/relays/99")}) {
+  cluster_.wait_until("the event log stalls",
+                      [&] { return cluster_.send_request(node_, "GET", "/v1/events").has_status(503); });
+  expect_status(503, "PATCH", "/v1/policy", policy);
+  expect_status(401, "PATCH", "/v1/policy", policy, "wrong");
+  for (const auto& [method, path] : {std::pair("GET", "/v1/calls"), std::pair("GET", "/v1/events"),
+                                     std::pair("GET", "/v1/policy"), std::pair("DELETE", "/v1/relays/99")}) {
     expect_status(503, method, path);
     expect_status(401, method, path, "", "wrong");
   }
@@ -237,6 +258,30 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
   expect_status(200, "GET", "/healthz");
   EXPECT_THAT(checker_.get_unseen_responses(), testing::IsEmpty());
   EXPECT_FALSE(checker_.matches_schema({{"schema", {{"$ref", "#/components/schemas/Call"}}}}, {{"call_id", "one"}}));
+}
+
+TEST_F(ApiTest, TurnParticipantGetsIceServersInPlaceOfATicket) {
+  const auto make_body = [](std::string_view fields) {
+    return fmt::format(R"({{"participants": [{{"id": "p1", "region": "a", "video_kbit_s": [300, 500], {}}},
+                                            {{"id": "p2", "region": "b", "audio_kbit_s": 64}}]}})",
+                       fields);
+  };
+  const std::string body = make_body(R"("transport": "turn", "audio_payload_types": [96])");
+  const json call = expect_status(201, "PUT", "/v1/calls/one", body);
+  const json& servers = call["participants"][0].at("ice_servers");
+  ASSERT_EQ(servers.size(), 2);
+  EXPECT_THAT(servers[0]["urls"][0].get<std::string>(), testing::MatchesRegex("turn:[0-9.]+:[0-9]+.transport=udp"));
+  EXPECT_TRUE(call["participants"][1].contains("ticket"));
+  EXPECT_EQ(expect_status(200, "GET", "/v1/calls/one"), call);
+  EXPECT_EQ(expect_status(200, "GET", "/v1/calls")["calls"][0]["participants"][0]["video_kbit_s"], json({800}));
+  expect_status(200, "PATCH", "/v1/calls/one", body);
+  expect_status(400, "PATCH", "/v1/calls/one", make_body(R"("transport": "sdk")"));
+  expect_status(400, "PATCH", "/v1/calls/one", R"({"participants": [{"id": "p1", "video_kbit_s": [40000, 40000]}]})");
+  expect_status(409, "PUT", "/v1/calls/one", make_body(R"("transport": "turn")"));
+  expect_invalid_put(make_body(R"("transport": "udp")"), "participants[0].transport");
+  expect_invalid_put(make_body(R"("audio_payload_types": [96])"), "needs");
+  for (const std::string types : {"[]", "[72]", "[128]", "[-1]", "[1.5]", "111"})
+    expect_invalid_put(make_body(R"("transport": "turn", "audio_payload_types": )" + types), "audio_payload_types");
 }
 
 TEST_F(ApiTest, CallRecordsResumeAfterAFailedWrite) {
@@ -247,16 +292,25 @@ TEST_F(ApiTest, CallRecordsResumeAfterAFailedWrite) {
   };
   const std::filesystem::path directory = cluster_.get_data_directory(node_) / "call-records";
   write_file_atomically(directory, "not a directory");
-  end_call("lost");
-  cluster_.wait_until("the loss is logged", [&] {
-    return read_file(cluster_.get_directory() / (cluster_.get_name(node_) + ".log")).find("call records were lost") !=
+  end_call("delayed");
+  const auto has_problem = [&] {
+    return expect_status(200, "GET", "/v1/mesh")["problems"].dump().find("cannot write its call records") !=
            std::string::npos;
-  });
+  };
+  cluster_.wait_until("the failure is a problem", has_problem);
+  EXPECT_THAT(cluster_.get_client()
+                  .fetch_response(cluster_.get_admin_url(node_), {.target = "/metrics"}, 10s)
+                  .response.value()
+                  .body,
+              testing::HasSubstr("\nwovenline_control_has_call_record_problem 1"));
   std::filesystem::remove(directory);
   end_call("%22kept%22");
-  cluster_.wait_until("the next record is written", [&] {
-    return !expect_status(200, "GET", "/v1/call-records?call_id=%22kept%22")["records"].empty();
-  });
+  for (const std::string name : {"delayed", "%22kept%22"}) {
+    cluster_.wait_until("the record is written", [&] {
+      return !expect_status(200, "GET", "/v1/call-records?call_id=" + name)["records"].empty();
+    });
+  }
+  cluster_.wait_until("the problem has ended", std::not_fn(has_problem));
 }
 
 TEST_F(ApiTest, InvalidRequestsNameTheirCause) {

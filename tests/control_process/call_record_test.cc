@@ -1,4 +1,5 @@
 // The files in which a real control node records ended calls.
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -13,6 +14,7 @@
 #include "runtime/http/http_server.h"
 #include "runtime/operator/call_view.h"
 #include "runtime/support/files.h"
+#include "support/proving_handler.h"
 
 namespace wovenline {
 namespace {
@@ -99,6 +101,45 @@ TEST(CallRecordTest, LiveSessionFileThatIsCutShortKeepsItsWholeEntries) {
   EXPECT_EQ(file.load_sessions().size(), 2);
 }
 
+// The bytes were written by release 0.2.1.
+TEST(CallRecordTest, LiveSessionFileOfThePositionalFormatOpensWholeAndAcceptsNewEntries) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "live-sessions";
+  write_file_atomically(path, absl::HexStringToBytes(
+                                  "018923679a9e6406000102887766554433221101f0a204ac020201889b04c8010100e0030304050190bf"
+                                  "05fa010000000002000000060202010207000301020900070001020202e807c41308effdb6f50d4d0000"
+                                  "0000000000dac8799d2188692b018c23679a9e6406000200000000000000000000000000000000000000"
+                                  "0000000000000000000000000000000000000000000000000000006a0a6ef4457e5add"));
+  LiveSessionFile file(path);
+  file.append_sessions(file.load_sessions());
+  const std::vector<ReportedSession> sessions = file.load_sessions();
+  ASSERT_EQ(sessions.size(), 4);
+  const CallQuality expected_quality{
+      .call_id = 0x1122334455667788,
+      .participant = 1,
+      .counts = {.expected_packets = {70000, 300, 2, 1},
+                 .on_time_packets = {69000, 200, 1, 0},
+                 .longest_audio_gap_ms = 480,
+                 .bad_window_count = 3,
+                 .video_freeze_count = 4,
+                 .failover_count = 5},
+      .session = {.end = SessionEnd::kMoved,
+                  .duration_ms = 90000,
+                  .age_ms = 250,
+                  .downlink_bytes = uint64_t{1} << 33,
+                  .policed_packets = 6,
+                  .routes = {{513, 7}, {513, 9, 7}},
+                  .degradations = {{StatusReason::kSendLoss, SheddingSite::kRoute, Layer::kVideo1, 1000, 2500}},
+                  .omitted_degradation_count = 8},
+      .instance_id = 0xdeadbeef,
+      .record_id = 77};
+  for (const size_t index : {0, 2}) {
+    EXPECT_EQ(sessions[index].relay, 513);
+    EXPECT_EQ(sessions[index].quality, expected_quality);
+    EXPECT_EQ(sessions[index + 1].relay, 2);
+  }
+}
+
 TEST(CallRecordTest, LiveSessionFileIsReplacedOnceItHasGrown) {
   const TemporaryDirectory directory;
   LiveSessionFile file(directory.get_path() / "live-sessions");
@@ -109,35 +150,35 @@ TEST(CallRecordTest, LiveSessionFileIsReplacedOnceItHasGrown) {
 
 TEST(CallRecordTest, LookupWaitsForASlowSearch) {
   const HttpServer node({.address = {*IpAddress::parse_text("127.0.0.1"), 0}},
-                        [](const HttpRequest& request, const HttpResponder& respond) {
+                        add_server_proof("", [](const HttpRequest& request, const HttpResponder& respond) {
                           if (request.get_path() != "/v1/call-records") return respond({.status = 404});
                           std::this_thread::sleep_for(5500ms);
                           respond({.body = R"({"records": [{"internal_id": "1", "end_time": ""}]})"});
-                        });
+                        }));
   ControlClient client({{"http://" + node.get_local_address().to_string()}});
   EXPECT_EQ(fetch_call_view(client, "one").at("records").size(), 1);
 }
 
 TEST(CallRecordTest, LookupWithoutALeaderDoesNotClaimThatTheCallHasEnded) {
   const HttpServer node({.address = {*IpAddress::parse_text("127.0.0.1"), 0}},
-                        [](const HttpRequest& request, const HttpResponder& respond) {
+                        add_server_proof("", [](const HttpRequest& request, const HttpResponder& respond) {
                           if (request.get_path() != "/v1/call-records") return respond({.status = 503});
                           respond({.body = R"({"records": [{"internal_id": "1", "end_time": ""}]})"});
-                        });
+                        }));
   ControlClient client({{"http://" + node.get_local_address().to_string()}});
   EXPECT_EQ(fetch_call_view(client, "one")["problems"].size(), 1);
 }
 
 TEST(CallRecordTest, LookupSkipsANodeThatRefusesTheToken) {
   const HttpServerConfig config{.address = {*IpAddress::parse_text("127.0.0.1"), 0}};
-  const HttpServer stale_node(config,
-                              [](const HttpRequest&, const HttpResponder& respond) { respond({.status = 401}); });
-  const HttpServer node(config, [](const HttpRequest& request, const HttpResponder& respond) {
-    if (request.get_path() == "/v1/calls/live/diagnostics")
-      return respond({.body = R"({"callers": [{"primary": true}, {"primary": true}]})"});
-    if (request.get_path() != "/v1/call-records") return respond({.status = 503});
-    respond({.body = R"({"records": [{"internal_id": "1", "end_time": ""}]})"});
-  });
+  const HttpServer stale_node(
+      config, add_server_proof("", [](const HttpRequest&, const HttpResponder& respond) { respond({.status = 401}); }));
+  const HttpServer node(config, add_server_proof("", [](const HttpRequest& request, const HttpResponder& respond) {
+                          if (request.get_path() == "/v1/calls/live/diagnostics")
+                            return respond({.body = R"({"callers": [{"primary": true}, {"primary": true}]})"});
+                          if (request.get_path() != "/v1/call-records") return respond({.status = 503});
+                          respond({.body = R"({"records": [{"internal_id": "1", "end_time": ""}]})"});
+                        }));
   const std::string stale_url = "http://" + stale_node.get_local_address().to_string();
   ControlClient client({{stale_url, "http://" + node.get_local_address().to_string()}});
   EXPECT_EQ(fetch_call_view(client, "live")["callers"].size(), 2);

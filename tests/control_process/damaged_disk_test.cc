@@ -67,6 +67,27 @@ class DamagedDiskTest : public SupervisionTest {
     });
   }
 
+  // Returns that node. A replaced node keeps its vote, so the disk that the next round selects starts alone.
+  size_t damage_ledger_of_next_sole_starter() {
+    create_cluster();
+    admit_call("call-with-a-long-name");
+    cluster_->kill_node(2);
+    cluster_->rename_node(2);
+    for (size_t node : {0, 1}) cluster_->get_process(node).send_signal(SIGHUP);
+    cluster_->start_node(2);
+    wait_for_voter_count(4);
+    // Lets etcd write its database.
+    std::this_thread::sleep_for(500ms);
+    kill_nodes({2, 1, 0});
+    constexpr std::array<size_t, 3> kNodes{0, 1, 2};
+    const size_t newest = *std::ranges::max_element(kNodes, {}, [&](size_t node) {
+      const RaftDiskState disk = read_disk_state(cluster_->get_data_directory(node) / "etcd").value();
+      return std::pair(disk.last_term, disk.last_index);
+    });
+    replace_text(newest, "/db", "call-with-a-long-name");
+    return newest;
+  }
+
   void expect_unaided_recovery() {
     start_nodes({0, 1, 2});
     expect_all_calls_present();
@@ -106,24 +127,17 @@ TEST_F(DamagedDiskTest, SoleStartLeavesOutADatabaseWhoseIndexSkipsAnEntry) {
   expect_all_calls_present();
 }
 
-// The replaced node keeps its vote, so the disk that a round selects starts alone.
 TEST_F(DamagedDiskTest, SoleStartOfADamagedLedgerIsFollowedByThatOfAnIntactOne) {
-  create_cluster();
-  admit_call("call-with-a-long-name");
-  cluster_->kill_node(2);
-  cluster_->rename_node(2);
-  for (size_t node : {0, 1}) cluster_->get_process(node).send_signal(SIGHUP);
-  cluster_->start_node(2);
-  wait_for_voter_count(4);
-  // Lets etcd write its database.
-  std::this_thread::sleep_for(500ms);
-  kill_nodes({2, 1, 0});
-  constexpr std::array<size_t, 3> kNodes{0, 1, 2};
-  const size_t newest = *std::ranges::max_element(kNodes, {}, [&](size_t node) {
-    const RaftDiskState disk = read_disk_state(cluster_->get_data_directory(node) / "etcd").value();
-    return std::pair(disk.last_term, disk.last_index);
-  });
-  replace_text(newest, "/db", "call-with-a-long-name");
+  damage_ledger_of_next_sole_starter();
+  start_nodes({0, 1, 2});
+  expect_working_cluster();
+}
+
+TEST_F(DamagedDiskTest, IntactLedgerStartsIfAllNodesCrashAfterTheSoleStartOfADamagedOne) {
+  const size_t damaged_node = damage_ledger_of_next_sole_starter();
+  start_nodes({0, 1, 2});
+  wait_for_log_text(damaged_node, "the stored ledger is damaged");
+  kill_nodes({0, 1, 2});
   start_nodes({0, 1, 2});
   expect_working_cluster();
 }

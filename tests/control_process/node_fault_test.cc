@@ -2,6 +2,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <sys/fsuid.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -12,12 +13,16 @@
 #include "runtime/control/supervisor/etcd_disk.h"
 #include "runtime/control/supervisor/peer_client.h"
 #include "runtime/http/http_server.h"
+#include "runtime/operator/certificates.h"
 #include "support/expected_failure.h"
+#include "wire/load_report_codec.h"
 
 namespace wovenline {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr uid_t kUnprivilegedUserId = 65534;
 
 class NodeFaultTest : public SupervisionTest {
  protected:
@@ -325,41 +330,84 @@ TEST_F(NodeFaultTest, IdleConnectionsToPeerPortsWithoutTlsDoNotBlockAJoin) {
   expect_working_cluster();
 }
 
-TEST_F(NodeFaultTest, PeerPortWithoutTlsListsMembersOnlyWhileANodeRunsAnEarlierRelease) {
+TEST_F(NodeFaultTest, ListenerOnThePortsOfAStoppedNodeGetsNoTokenWithoutTls) {
   create_cluster();
   cluster_->kill_node(2);
-  const auto wait_for_status = [&](int status) {
-    cluster_->wait_until(fmt::format("GET /members has status {}", status), [&] {
-      return cluster_->get_client()
-          .fetch_response(get_port_url(0, kLabEtcdPeerPort), {.target = "/members"}, 10s)
-          .has_status(status);
-    });
-  };
-  {
-    const HttpServer earlier_node({.address = get_port_address(2, kLabControlApiPort)},
-                                  [](const HttpRequest& request, const HttpResponder& respond) {
-                                    respond({.status = request.target.starts_with(kSupervisorPathPrefix) ? 200 : 404,
-                                             .body = R"({"state": "waiting"})"});
-                                  });
-    wait_for_status(200);
+  for (const uint16_t port : {kLabControlApiPort, kLabEtcdPeerPort}) {
+    std::atomic<int> request_count = 0;
+    std::atomic<bool> has_credential = false;
+    // It answers a challenge with the proofs of a running node.
+    const auto handle_request = [&](const HttpRequest& request, const HttpResponder& respond) {
+      // A relay's token permits only messages that are sealed with the mesh key.
+      if (request.target == kLoadReportPath) return respond({.status = 503});
+      if (!get_header(request.headers, "Authorization").empty()) has_credential = true;
+      // Unlike a node, etcd names its user agent.
+      if (get_header(request.headers, "User-Agent").empty()) ++request_count;
+      cluster_->get_client().send_request(
+          get_port_url(0, port), {.target = request.target}, 1s,
+          [respond](const HttpResult& result) { respond({.body = result.response.value_or(HttpResponse()).body}); });
+    };
+    const HttpServer listener({.address = get_port_address(2, port)}, handle_request);
+    cluster_->wait_until("the nodes send requests", [&] { return request_count >= 6; });
+    EXPECT_FALSE(has_credential) << port;
+    EXPECT_THAT(exchange_with_peer_port("GET /members HTTP/1.0\r\n\r\n"), testing::StartsWith("HTTP/1.1 401"));
   }
-  wait_for_status(401);
 }
 
-// A known issue.
-TEST_F(NodeFaultTest, ListenerOnThePortOfAStoppedNodeIsExpectedToGetATokenWithoutTls) {
+TEST_F(NodeFaultTest, ClusterIdGivesAnotherUserNoAccessWithoutTls) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can open a socket as another user";
   create_cluster();
+  const std::string request = fmt::format("GET /members HTTP/1.0\r\nX-Etcd-Cluster-ID: {:x}\r\n\r\n",
+                                          create_etcd_client(0)->fetch_status().cluster_id);
+  EXPECT_THAT(exchange_with_peer_port(request), testing::HasSubstr("200 OK"));
+  // The owner of a socket is the file system user of the thread that opens it.
+  setfsuid(kUnprivilegedUserId);
+  for (int attempt = 0; attempt < 5; ++attempt, std::this_thread::sleep_for(50ms))
+    EXPECT_THAT(exchange_with_peer_port(request), testing::StartsWith("HTTP/1.1 401"));
+  setfsuid(0);
+}
+
+TEST_F(NodeFaultTest, NodeOfAnotherUserJoinsWithoutTls) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can start a process as another user";
+  create_cluster();
+  admit_call("first");
   cluster_->kill_node(2);
-  std::atomic<bool> has_request = false;
-  std::atomic<bool> has_credential = false;
-  const HttpServer listener({.address = get_port_address(2, kLabControlApiPort)},
-                            [&](const HttpRequest& request, const HttpResponder& respond) {
-                              if (!get_header(request.headers, "Authorization").empty()) has_credential = true;
-                              has_request = true;
-                              respond({.status = 503});
-                            });
-  cluster_->wait_until("a node sends a request", [&] { return has_request.load(); });
-  report_expected_failure(has_credential, "without [tls], a listener on a stopped node's port receives the peer token");
+  const TemporaryDirectory directory;
+  insert_setting(2, "data_directory", "data_directory = 'data' # ");
+  for (const fs::path& path : {fs::path(WOVENLINE_BINARY), get_node_file(2, ".toml"),
+                               cluster_->get_directory() / "mesh.keys", cluster_->get_directory() / "api.token"}) {
+    fs::copy(path, directory.get_path());
+    ASSERT_EQ(chown((directory.get_path() / path.filename()).c_str(), kUnprivilegedUserId, 0), 0);
+  }
+  ASSERT_EQ(chown(directory.get_path().c_str(), kUnprivilegedUserId, 0), 0);
+  ChildProcess node({.arguments = {"setpriv", fmt::format("--reuid={}", kUnprivilegedUserId), "--pdeathsig=keep",
+                                   directory.get_path() / "wovenline", "control", "--config",
+                                   directory.get_path() / "control-2.toml"},
+                     .log_file = get_node_file(2, ".log")});
+  cluster_->wait_until("the node serves", [&] { return cluster_->send_request(2, "GET", "/readyz").has_status(200); });
+  cluster_->kill_node(0);
+  admit_call("second");
+  expect_all_calls_present();
+  node.stop_process(60s);
+}
+
+TEST_F(NodeFaultTest, PeerPortAcceptsACertificateOnlyFromAnAddressThatItNames) {
+  create_cluster({.use_tls = true});
+  admit_call("first");
+  const fs::path certificate_file = cluster_->get_directory() / "node.pem";
+  const auto fetch_members = [&](const std::string& source_ip) {
+    HttpClient client({.tls = {.certificate_file = certificate_file,
+                               .key_file = cluster_->get_directory() / "node.key",
+                               .ca_file = certificate_file},
+                       .bind_ip = IpAddress::parse_text(source_ip).value()});
+    return client.fetch_response(get_port_url(0, kLabEtcdPeerPort), {.target = "/members"}, 10s);
+  };
+  EXPECT_TRUE(fetch_members("127.0.0.1").has_status(200));
+  ASSERT_FALSE(is_certificate_for_host(certificate_file, "127.0.0.2"));
+  EXPECT_FALSE(fetch_members("127.0.0.2").response);
+  // This client has no certificate.
+  EXPECT_FALSE(
+      cluster_->get_client().fetch_response(get_port_url(0, kLabEtcdPeerPort), {.target = "/members"}, 10s).response);
 }
 
 }  // namespace

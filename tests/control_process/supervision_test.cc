@@ -372,5 +372,18 @@ TEST_F(SupervisionTest, EtcdVersionsThatLoseDataOrAreUnknownAreRefused) {
   }
 }
 
+TEST_F(SupervisionTest, NodeRejoinsFromASnapshotRepeatedly) {
+  create_cluster();
+  admit_call("before");
+  force_raft_snapshot();
+  const size_t follower = (cluster_->wait_for_leader() + 1) % 3;
+  for (int count = 0; count < 4; ++count) {
+    cluster_->kill_node(follower);
+    cluster_->start_node(follower);
+    expect_working_cluster();
+  }
+  EXPECT_THAT(read_file(get_node_file(follower, ".log")), testing::Not(testing::HasSubstr("etcd exited")));
+}
+
 }  // namespace
 }  // namespace wovenline

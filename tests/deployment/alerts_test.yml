@@ -49,6 +49,17 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
         exp_samples: [{value: 14}]
+  - name: limit and call records
+    interval: 1m
+    input_series:
+      - {series: 'wovenline_limit_overflows_total{instance="n",limit="earlier"}', values: 5x20}
+      - {series: 'wovenline_limit_overflows_total{instance="n",limit="recent"}', values: 0x10 1x10}
+      - {series: 'wovenline_control_has_call_record_problem{instance="m"}', values: 0x20}
+      - {series: 'wovenline_control_has_call_record_problem{instance="n"}', values: 1x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname=~"WovenlineLimitReached|WovenlineCallRecordsUnwritten"})
+        eval_time: 15m
+        exp_samples: [{value: 2}]
   - name: former node that votes
     interval: 1m
     input_series:

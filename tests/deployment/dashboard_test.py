@@ -45,6 +45,8 @@ class MeshHandler(http.server.BaseHTTPRequestHandler):
         status, content_type = 200, "application/json"
         if self.path.startswith("/v1/calls/"):
             status, body = 503, '{"error": {"message": "no leader"}}'
+        elif self.path.endswith("%20"):
+            body = '{"records": []}'
         elif self.path.startswith("/v1/call-records"):
             time.sleep(10.5 if self.path.endswith("=slow") else 0)
             body = json.dumps({"records": [{"call_id": "one", "end_time": "2027-01-01T00:00:00.000Z",
@@ -98,6 +100,19 @@ class DashboardTest(ProcessTestCase):
         self.assertEqual(browser.find_elements("tag name", "i"), [])
         self.assertEqual(browser.list_unreadable_texts_on_phone(), [])
         self.assertEqual(browser.list_script_errors(), [])
+
+    def test_every_problem_can_be_shown(self):
+        browser = self.open_dashboard(TOKEN)
+        browser.wait_for_text("#further-problems", "44 more")
+        browser.find_element("tag name", "summary").click()
+        browser.wait_for_text("#further-problems li", "is down")
+        self.assertEqual(len(browser.list_texts("#problems li, #further-problems li")), 50)
+
+    def test_a_lookup_finds_an_id_that_was_pasted_with_a_space(self):
+        browser = self.open_dashboard(TOKEN)
+        browser.wait_for_text("#connection", "Updated at")
+        browser.submit_text("call-id", "one ")
+        browser.wait_for_text("#call", "one ended on")
 
     def test_a_bad_token_brings_back_the_form_and_can_be_corrected(self):
         browser = self.open_dashboard("another-token")

@@ -2,7 +2,6 @@
 
 import base64
 import hashlib
-import json
 import re
 import shutil
 import signal
@@ -11,10 +10,8 @@ import unittest
 import urllib.error
 
 from browser import Browser
-from process_test_case import BUILD_DIRECTORY, ProcessTestCase, send_request, wait_until
-
-RELAYS = ["a-0", "a-1", "b-0", "b-1"]
-CONTROLS = ["control-0", "control-1", "control-2"]
+from installed_mesh import CONTROLS, RELAYS, InstalledMeshTestCase
+from process_test_case import BUILD_DIRECTORY, send_request, wait_until
 
 
 def fetch_error_body(url):
@@ -27,65 +24,7 @@ def fetch_error_body(url):
     return ""
 
 
-class InstalledMeshTest(ProcessTestCase):
-    def use_prefix(self, prefix):
-        self.prefix = self.directory / prefix
-        self.program = self.prefix / "bin/wovenline"
-
-    def start_node(self, name):
-        """Runs the ExecStart of the installed unit, with the node's directory in place of /etc/wovenline."""
-        role = "relay" if name in RELAYS else "control"
-        unit = (self.prefix / f"lib/systemd/system/wovenline-{role}.service").read_text()
-        arguments = re.search(r"^ExecStart=wovenline (.*)", unit, re.M)[1]
-        arguments = arguments.replace("/etc/wovenline", f"mesh/nodes/{name}")
-        with open(self.directory / f"{name}.log", "a") as log_file:
-            self.nodes[name] = self.start_process(self.program, *arguments.split(), stderr=log_file)
-
-    def wait_for_healthy_mesh(self):
-        def is_healthy():
-            result = self.run_wovenline("status", "--config", "mesh/operator.toml", "--json", expected_status=None)
-            return result.returncode == 0 and len(json.loads(result.stdout)["relays"]) == len(RELAYS)
-        wait_until(is_healthy, "`status` to report no problem")
-
-    def is_relay_ready(self, name):
-        try:
-            return send_request(f"http://{self.ips[name]}:7501/readyz")
-        except OSError:
-            return False
-
-    def initialize_mesh(self):
-        self.ips = {name: self.get_private_ip(index) for index, name in enumerate(RELAYS + CONTROLS)}
-        (self.directory / "hosts.toml").write_text(
-            "".join(f'[[relays]]\nname = "{name}"\nregion = "{name[0]}"\nip = "{self.ips[name]}"\n'
-                    for name in RELAYS) +
-            "".join(f'[[controls]]\nname = "{name}"\nip = "{self.ips[name]}"\n' for name in CONTROLS))
-        self.run_wovenline("init", "hosts.toml", "--out", "mesh")
-
-    def start_nodes(self):
-        self.nodes = {}
-        for name in RELAYS + CONTROLS:
-            self.start_node(name)
-        self.run_wovenline("control", "bootstrap", "--config", "mesh/nodes/control-0/control.toml")
-
-    def start_mesh(self):
-        self.initialize_mesh()
-        self.start_nodes()
-        self.wait_for_healthy_mesh()
-        self.token = (self.directory / "mesh/api.token").read_text().strip()
-
-    def admit_test_call(self, call_id):
-        return self.admit_call(f"https://{self.ips['control-1']}:7401", self.token, call_id,
-                               ssl.create_default_context(cafile=self.directory / "mesh/ca.pem"))
-
-    def start_test_audio(self, call, port):
-        return self.start_audio(call, [self.get_private_ip(14)] * 2, port)
-
-    def assert_no_loss_since(self, stream, first_number):
-        last_number = stream.wait_for_audio(0)
-        stream.wait_for_audio()
-        self.assertEqual(sorted(number for number in stream.received_numbers if first_number <= number <= last_number),
-                         list(range(first_number, last_number + 1)))
-
+class InstalledMeshTest(InstalledMeshTestCase):
     def test_a_rolling_restart_of_the_debian_package_loses_no_audio(self):
         self.run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", self.directory / "packages")
         package = next(self.directory.glob("packages/wovenline_*.deb"))
@@ -115,7 +54,7 @@ class InstalledMeshTest(ProcessTestCase):
         key_hash = hashlib.sha256(base64.b64decode("".join(public_key.splitlines()[1:-1]))).digest()
         browser = self.enterContext(
             Browser(f"--ignore-certificate-errors-spki-list={base64.b64encode(key_hash).decode()}"))
-        browser.get(f"https://{self.ips['control-0']}:7401/dashboard")
+        browser.get(f"https://{self.ips['control-0']}:7401/")
         browser.submit_text("token", self.token)
         browser.wait_for_text(".tile", "Control nodes\n3 of 3")
         browser.wait_for_text("#control-nodes", "leader")
@@ -128,10 +67,6 @@ class InstalledMeshTest(ProcessTestCase):
         browser.wait_for_text(".tile", "Admitted calls\n–")
         browser.wait_for_text("#connection", "Updated at")
         self.assertEqual(browser.list_script_errors(), [])
-
-    def install_with_cmake(self):
-        self.run_command("cmake", "--install", BUILD_DIRECTORY, "--component", "server", "--prefix", "prefix")
-        self.use_prefix("prefix")
 
     def set_certificate_lifetime(self, path, day_count):
         source = ["-in", path, "-key"]

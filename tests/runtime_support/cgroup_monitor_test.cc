@@ -39,6 +39,24 @@ TEST(CgroupMonitor, ReadsVersion1) {
   EXPECT_TRUE(detect_throttling("1:cpu:/docker/0123\n", "cpu"));
 }
 
+TEST(CgroupMonitor, ReadsTheLowestQuotaOfEitherVersion) {
+  const TemporaryDirectory root;
+  const std::filesystem::path mount_directory = root.get_path() / "sys/fs/cgroup";
+  write_fixture(mount_directory / "slice/cpu.max", "150000 100000\n");
+  write_fixture(mount_directory / "slice/relay/cpu.max", "max 100000\n");
+  for (const auto& [directory, quota] : {std::pair{"cpu/limited", "25000"}, {"cpu/unlimited", "-1"}}) {
+    write_fixture(mount_directory / directory / "cpu.cfs_quota_us", quota);
+    write_fixture(mount_directory / directory / "cpu.cfs_period_us", "100000");
+  }
+  for (const auto& [memberships, expected_cores] :
+       {std::pair{"0::/slice/relay", 1.5}, {"1:cpu:/limited", 0.25}, {"1:cpu:/unlimited", HUGE_VAL}}) {
+    write_fixture(root.get_path() / "proc/self/cgroup", memberships);
+    CgroupMonitor monitor(root.get_path());
+    monitor.check_throttling(Instant{1s});
+    EXPECT_EQ(monitor.get_quota_cores(), expected_cores) << memberships;
+  }
+}
+
 TEST(CgroupMonitor, IgnoresOtherCgroupsAndMalformedMemberships) {
   EXPECT_FALSE(detect_throttling("0::/system.slice/relay.service\n", "system.slice/other.service"));
   EXPECT_FALSE(detect_throttling("3:cpuset:/other\n1:cpu:/relay\n", "cpu/other"));

@@ -1,33 +1,39 @@
 #include "runtime/control/call_inspector.h"
 
+#include "common/limit_counter.h"
+#include "control/relay_registry.h"
+
 namespace wovenline {
 namespace {
 
 // Longer than the interval of `watch`, so that a repeated command has current answers at once.
 constexpr Duration kInspectionDuration = 10s;
-// A relay that has not repeated its answer for this long no longer has the call.
-constexpr Duration kAnswerLifetime = 3 * kLoadReportInterval;
+
+const LimitCounter kInspectionLimit("inspected_calls", "diagnostics show the callers of further calls as unknown");
+
+nlohmann::json parse_callers(const CallDescription& description, const std::string& relay_name) {
+  nlohmann::json callers;
+  for (const nlohmann::json& caller : nlohmann::json::parse(description.callers_json, nullptr, false)) {
+    if (caller.is_object()) callers.emplace_back(caller)["relay"] = relay_name;
+  }
+  return callers;
+}
 
 }  // namespace
 
-nlohmann::json CallInspector::inspect_call(Instant now, CallId call_id) {
+InspectionResult CallInspector::inspect_call(Instant now, CallId call_id) {
   const std::scoped_lock lock(mutex_);
-  if (inspections_.size() == kMaxInspectedCallCount && !inspections_.contains(call_id)) {
-    inspections_.erase(std::min_element(
-        inspections_.begin(), inspections_.end(),
-        [](const auto& first, const auto& second) { return first.second.end_time < second.second.end_time; }));
-  }
+  if (!inspections_.contains(call_id) && !kInspectionLimit.check_capacity(inspections_.size(), kMaxInspectedCallCount))
+    return {};
   Inspection& inspection = inspections_[call_id];
   inspection.end_time = now + kInspectionDuration;
-  nlohmann::json callers = nlohmann::json::array();
-  for (const auto& [relay_name, answer] : inspection.answers) {
-    for (nlohmann::json caller : answer.callers) {
-      if (now > answer.time + kAnswerLifetime || !caller.is_object()) continue;
-      caller["relay"] = relay_name;
-      callers.push_back(std::move(caller));
-    }
+  InspectionResult result;
+  for (const auto& [relay, answer] : inspection.answers) {
+    if (now - answer.time > kSilenceTimeout) continue;
+    result.answering_relays.insert(relay);
+    for (const nlohmann::json& caller : answer.callers) result.callers.push_back(caller);
   }
-  return callers;
+  return result;
 }
 
 std::vector<CallId> CallInspector::exchange_with_relay(Instant now, const LoadReport& report) {
@@ -35,8 +41,7 @@ std::vector<CallId> CallInspector::exchange_with_relay(Instant now, const LoadRe
   std::erase_if(inspections_, [&](const auto& entry) { return entry.second.end_time < now; });
   for (const CallDescription& description : report.call_descriptions) {
     if (const auto entry = inspections_.find(description.call_id); entry != inspections_.end()) {
-      entry->second.answers[report.contact.name] = {now,
-                                                    nlohmann::json::parse(description.callers_json, nullptr, false)};
+      entry->second.answers[report.contact.id] = {now, parse_callers(description, report.contact.name)};
     }
   }
   std::vector<CallId> call_ids;

@@ -5,17 +5,25 @@
 #include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "wire/load_report.h"
 
 namespace wovenline {
 
+struct InspectionResult {
+  // Each has its "relay".
+  nlohmann::json callers = nlohmann::json::array();
+  // Those with a current answer, which may be that they have no caller.
+  std::set<RelayId> answering_relays;
+};
+
 // Thread-safe.
 class CallInspector {
  public:
-  // Starts or prolongs the inspection of the call, and returns the callers that relays have described in the last
-  // seconds, each with its "relay". The first answers arrive within two kLoadReportInterval.
-  nlohmann::json inspect_call(Instant now, CallId call_id);
+  // Starts or prolongs the inspection of the call, unless kMaxInspectedCallCount others are running.
+  // The first answers arrive within two kLoadReportInterval.
+  InspectionResult inspect_call(Instant now, CallId call_id);
   // Stores the report's answers, and returns the calls to ask about.
   std::vector<CallId> exchange_with_relay(Instant now, const LoadReport& report);
 
@@ -26,8 +34,7 @@ class CallInspector {
   };
   struct Inspection {
     Instant end_time;
-    // By relay name.
-    std::map<std::string, Answer> answers;
+    std::map<RelayId, Answer> answers;
   };
 
   std::mutex mutex_;

@@ -5,6 +5,8 @@
 #include <cmath>
 
 #include "common/input_error.h"
+#include "runtime/control/request_json.h"
+#include "runtime/control/turn_json.h"
 
 namespace wovenline {
 namespace {
@@ -13,40 +15,8 @@ using nlohmann::json;
 
 // Capacity is freed continuously, and the mesh's view is half a second old.
 constexpr const char* kRetryAfterSeconds = "1";
-// A valid body has a depth of 4.
-constexpr int kMaxNestingDepth = 8;
 
 std::string dump_json(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
-
-json parse_document(std::string_view body) try {
-  // The parser takes NUL for the end of the input.
-  if (const size_t index = body.find('\0'); index != std::string_view::npos)
-    throw InputError(fmt::format("the body is not valid JSON: NUL at byte {}", index + 1));
-  return json::parse(body, [](int depth, json::parse_event_t, const json&) {
-    if (depth > kMaxNestingDepth)
-      throw InputError(fmt::format("the body is nested deeper than {} levels", kMaxNestingDepth));
-    return true;
-  });
-} catch (const json::parse_error& error) {
-  throw InputError(fmt::format("the body is not valid JSON: syntax error at byte {}", error.byte));
-} catch (const json::out_of_range&) {
-  throw InputError("the body has a number that is too large");
-}
-
-void require_object(const json& value, std::string_view field, std::initializer_list<std::string_view> known_keys) {
-  if (!value.is_object()) throw InputError(fmt::format("{} must be an object", field));
-  for (auto entry = value.begin(); entry != value.end(); ++entry) {
-    if (std::find(known_keys.begin(), known_keys.end(), entry.key()) != known_keys.end()) continue;
-    throw InputError(
-        fmt::format("{} has the unknown field \"{}\"; expected {}", field, entry.key(), fmt::join(known_keys, ", ")));
-  }
-}
-
-std::string read_text(const json& object, std::string_view field, const char* key) {
-  const auto found = object.find(key);
-  if (found == object.end() || !found->is_string()) throw InputError(fmt::format("{}.{} must be a string", field, key));
-  return *found;
-}
 
 // A fraction is rounded up. The upper limits are checked with the rest of the request.
 uint32_t read_rate(const json& value, std::string_view field, std::string_view key) {
@@ -89,6 +59,7 @@ json describe_participant(const Participant& participant) {
   }
   return {{"id", participant.id},
           {"region", participant.region},
+          {"transport", participant.turn_audio_types ? "turn" : "sdk"},
           {"audio_kbit_s", participant.rates_kbit_s[0]},
           {"video_kbit_s", std::move(video_rates)}};
 }
@@ -107,9 +78,12 @@ void parse_request_body(std::string_view body, CallRequest& request) {
   for (size_t index = 0; index < participants->size(); ++index) {
     const json& element = (*participants)[index];
     const std::string_view field = index == 0 ? "participants[0]" : "participants[1]";
-    require_object(element, field, {"id", "region", "audio_kbit_s", "video_kbit_s", "max_access_asymmetry_ms"});
+    require_object(element, field,
+                   {"id", "region", "audio_kbit_s", "video_kbit_s", "max_access_asymmetry_ms", "transport",
+                    "audio_payload_types"});
     RateChange rates = read_rates(element, field);
     rates.max_access_asymmetry = read_asymmetry(element, field);
+    rates.turn_audio_types = read_transport(element, field);
     if (!is_put) {
       if (element.contains("region")) rates.region = read_text(element, field, "region");
       request.rate_changes.push_back(std::move(rates));
@@ -118,7 +92,8 @@ void parse_request_body(std::string_view body, CallRequest& request) {
     Participant& participant = request.participants[index];
     participant = {std::move(rates.participant_id), read_text(element, field, "region")};
     participant.max_access_asymmetry = rates.max_access_asymmetry;
-    rates.apply_to(participant.rates_kbit_s);
+    participant.turn_audio_types = rates.turn_audio_types.value_or(std::nullopt);
+    rates.apply_to(participant);
   }
 }
 
@@ -134,7 +109,7 @@ std::string decode_call_name(std::string_view escaped_name) try {
 
 HttpResponse make_json_response(const json& body, int status) { return {.status = status, .body = dump_json(body)}; }
 
-HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys) {
+HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys, std::string_view turn_tls_address) {
   const int status = static_cast<int>(reply.outcome);
   if (reply.outcome == CallOutcome::kDeleted) return {.status = status};
   if (reply.outcome >= CallOutcome::kInvalid) {
@@ -145,11 +120,16 @@ HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys) {
   const std::array<Ticket, 2> tickets = issue_tickets(reply, keys);
   // Tickets are base64url and most of the body, so only the names pass through the serializer.
   const CallRecord& record = reply.record;
-  return {
-      .status = status,
-      .body = fmt::format(R"({{"call_id":{},"participants":[{{"id":{},"ticket":"{}"}},{{"id":{},"ticket":"{}"}}]}})",
-                          dump_json(record.call_name), dump_json(record.participants[0].id), encode_ticket(tickets[0]),
-                          dump_json(record.participants[1].id), encode_ticket(tickets[1]))};
+  const auto format_participant = [&](size_t index) {
+    const std::string id = dump_json(record.participants[index].id);
+    if (!record.participants[index].turn_audio_types)
+      return fmt::format(R"({{"id":{},"ticket":"{}"}})", id, encode_ticket(tickets[index]));
+    return fmt::format(R"({{"id":{},"ice_servers":{}}})", id,
+                       dump_json(describe_ice_servers(record, tickets[index], keys, turn_tls_address)));
+  };
+  return {.status = status,
+          .body = fmt::format(R"({{"call_id":{},"participants":[{},{}]}})", dump_json(record.call_name),
+                              format_participant(0), format_participant(1))};
 }
 
 json describe_call(const CallRecord& record) {
@@ -159,12 +139,18 @@ json describe_call(const CallRecord& record) {
 }
 
 json describe_reception(const ReceptionCounts& counts) {
+  json estimates;
+  for (const Layer layer : kAllLayers) estimates[get_layer_name(layer)] = counts.estimated_packets[to_index(layer)];
   return {
       {"layers", describe_packet_counts(widen_counts(counts.expected_packets), widen_counts(counts.on_time_packets))},
       {"longest_audio_gap_ms", to_milliseconds(counts.longest_audio_gap_ms * 1ms)},
       {"bad_window_count", counts.bad_window_count},
       {"video_freeze_count", counts.video_freeze_count},
-      {"failover_count", counts.failover_count}};
+      {"video_freeze_ms", counts.video_freeze_ms},
+      {"are_freezes_estimated", counts.are_freezes_estimated},
+      {"estimated_packets", std::move(estimates)},
+      {"failover_count", counts.failover_count},
+      {"is_complete", counts.is_final}};
 }
 
 json describe_quality(const CallQualityEntry& entry) {

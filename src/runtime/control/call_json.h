@@ -16,7 +16,7 @@ void parse_request_body(std::string_view body, CallRequest& request);
 std::string decode_call_name(std::string_view escaped_name);
 
 HttpResponse make_json_response(const nlohmann::json& body, int status = 200);
-HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys);
+HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys, std::string_view turn_tls_address);
 
 // The call without its tickets, and so without any secret.
 nlohmann::json describe_call(const CallRecord& record);

@@ -74,9 +74,8 @@ struct RecordFormatter {
     }
     std::ranges::stable_sort(ordered, {}, [&](const ReportedSession* session) {
       const CallQuality& quality = session->quality;
-      return std::tuple(instance_start_times.at(quality.instance_id),
-                        get_reception_progress(quality.instance_id != 0 ? quality.counts : ReceptionCounts()),
-                        get_start_time(*session));
+      return std::tuple(instance_start_times.at(quality.instance_id), quality.uptime_ms,
+                        count_on_time_packets(quality.counts), get_start_time(*session));
     });
     json& sessions = participant["sessions"] = json::array();
     for (const ReportedSession* session : ordered) sessions.push_back(describe_session(*session));
@@ -100,6 +99,19 @@ std::string format_call_record(const CallHistory& history, const RelayDirectory&
   if (history.is_deletion_time_estimated) call["is_end_time_estimated"] = true;
   call["omitted_sessions"] = history.omitted_session_count;
   return call.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+std::string format_status_event(const ReportedStatusChange& reported, Instant now, MeshTime wall_time) {
+  const CallerStatusChange& change = reported.change;
+  const json event{{"type", "status"},
+                   {"event_id", fmt::format("{:016x}", change.record_id)},
+                   {"call_id", reported.record->call_name},
+                   {"internal_id", fmt::format("{:016x}", change.call_id)},
+                   {"participant", reported.record->participants[change.participant].id},
+                   {"degraded", change.reason != StatusReason::kNone},
+                   {"reason", find_enum_name(kStatusReasonNames, change.reason)},
+                   {"time", RecordFormatter{{}, now, wall_time}.format_time(reported.time)}};
+  return event.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 }  // namespace wovenline

@@ -8,4 +8,6 @@ namespace wovenline {
 std::string format_call_record(const CallHistory& history, const RelayDirectory& relays, Instant now,
                                MeshTime wall_time);
 
+std::string format_status_event(const ReportedStatusChange& reported, Instant now, MeshTime wall_time);
+
 }  // namespace wovenline

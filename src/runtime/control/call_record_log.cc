@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "common/limit_counter.h"
 #include "net/clocks.h"
 #include "runtime/control/call_json.h"
 #include "runtime/control/call_record_json.h"
@@ -21,13 +22,19 @@ constexpr Duration kWriteInterval = 200ms;
 constexpr Duration kLastWriteTimeout = 1s;
 // After it, the node starts while the load continues, because the disk may hang.
 constexpr Duration kSessionLoadTimeout = 3s;
-constexpr Duration kLossLogInterval = 1min;
+constexpr Duration kSessionSaveRetryInterval = 1min;
+// About 130,000 records: 16 s at 8,000 a second, and 20 minutes at 100.
+constexpr size_t kMaxQueuedBytes = 256 << 20;
+// After a failed write, up to this many records are written again.
+constexpr size_t kRecordsPerFlush = 32;
 constexpr size_t kFileCount = 8;
 constexpr std::string_view kLiveSessionFileName = "live-sessions";
 // A search reads every file, which takes about a second per gigabyte.
 constexpr size_t kMaxWaitingSearchCount = 4;
-constexpr Duration kSearchStallTimeout = 20s;
+constexpr Duration kDiskStallTimeout = 20s;
 constexpr Duration kStallCheckInterval = 1s;
+
+const LimitCounter kQueueLimit("unwritten_call_records", "call records were lost");
 
 // A crash or a full disk can cut the last line short, and the next record must not continue it.
 void terminate_last_line(const fs::path& path) {
@@ -41,6 +48,8 @@ CallRecordLog::CallRecordLog(const ControlConfig& config)
     : config_(config.call_records),
       // Records stop well before admissions do.
       min_free_disk_bytes_(2 * config.min_free_disk_bytes),
+      event_config_(config.events),
+      event_log_(config.events.directory, config.events.max_bytes, config.name),
       session_file_(config_.directory / kLiveSessionFileName) {}
 
 void CallRecordLog::start_writing(LedgerReplicator& replicator) {
@@ -82,9 +91,9 @@ bool CallRecordLog::modify_service(const LedgerReplicator::ServiceAction& action
   return replicator_ != nullptr;
 }
 
-void CallRecordLog::require_free_space() const {
-  if (fs::space(config_.directory).available < min_free_disk_bytes_)
-    throw std::runtime_error(config_.directory.string() + " has less than twice min_free_disk_mib free");
+void CallRecordLog::require_free_space(const fs::path& directory) const {
+  if (fs::space(directory).available < min_free_disk_bytes_)
+    throw std::runtime_error(directory.string() + " has less than twice min_free_disk_mib free");
 }
 
 void CallRecordLog::save_live_sessions(const std::vector<ReportedSession>& unsaved_sessions) try {
@@ -92,7 +101,7 @@ void CallRecordLog::save_live_sessions(const std::vector<ReportedSession>& unsav
   if (config_.max_bytes == 0 || (is_incomplete ? read_monotonic_clock() < replacement_time_ : unsaved_sessions.empty()))
     return;
   fs::create_directories(config_.directory);
-  require_free_space();
+  require_free_space(config_.directory);
   if (!is_incomplete && unsaved_sessions.size() < CallHistoryTable::kMaxUnsavedSessionCount &&
       !session_file_.needs_replacement())
     return session_file_.append_sessions(unsaved_sessions);
@@ -108,50 +117,84 @@ void CallRecordLog::save_live_sessions(const std::vector<ReportedSession>& unsav
   replacement_time_ = kNever;
 } catch (const std::exception& error) {
   log_warning("the sessions of live calls were not saved", {{"error", error.what()}});
-  replacement_time_ = read_monotonic_clock() + kLossLogInterval;
+  replacement_time_ = read_monotonic_clock() + kSessionSaveRetryInterval;
 }
 
 Duration CallRecordLog::write_ended_calls() {
+  write_time_ = read_monotonic_clock();
   EndedCalls ended;
   std::shared_ptr<const RelayDirectory> relays;
   const bool has_service = modify_service([&](AdmissionService& service, Instant now) {
-    ended = service.take_ended_calls(now);
+    ended = service.take_ended_calls(now, replicator_->has_current_ledger());
     relays = service.get_ledger().get_directory();
   });
   if (!has_service) return kWriteInterval;
+  const std::string event_error = write_events(queue_records(ended, *relays), ended.progress);
   try {
-    if (!ended.calls.empty() && config_.max_bytes > 0) write_records(ended.calls, *relays);
+    if (!queued_records_.empty()) write_queued_records();
+    set_write_error(event_error);
   } catch (const std::exception& error) {
-    unwritten_count_ += ended.calls.size();
-    last_error_ = error.what();
+    set_write_error(error.what());
   }
   save_live_sessions(ended.unsaved_sessions);
-  const uint64_t loss_count = unwritten_count_ + ended.overflow_count;
-  if (loss_count > logged_loss_count_ && read_monotonic_clock() - loss_log_time_ > kLossLogInterval) {
-    log_warning("call records were lost",
-                {{"count", std::to_string(loss_count - logged_loss_count_)},
-                 {"error", last_error_.empty() ? "calls end faster than their records are written" : last_error_}});
-    logged_loss_count_ = loss_count;
-    loss_log_time_ = read_monotonic_clock();
-    last_error_.clear();
-  }
   return ended.has_more ? 0s : kWriteInterval;
 }
 
-void CallRecordLog::write_records(const std::vector<CallHistory>& calls, const RelayDirectory& relays) {
+std::string CallRecordLog::queue_records(const EndedCalls& ended, const RelayDirectory& relays) {
+  const Instant now = read_monotonic_clock();
+  const MeshTime wall_time = read_wall_clock();
+  std::string events;
+  for (const ReportedStatusChange& change : ended.status_changes)
+    events += format_status_event(change, now, wall_time) + ',';
+  for (const CallHistory& call : ended.calls) {
+    const bool needs_line = config_.max_bytes > 0 && !call.is_only_event;
+    if (!needs_line && event_config_.max_bytes == 0) continue;
+    std::string record = format_call_record(call, relays, now, wall_time);
+    events.append(R"({"type":"call_ended","record":)").append(record).append("},");
+    if (needs_line && kQueueLimit.check_capacity(queued_bytes_, kMaxQueuedBytes))
+      queued_bytes_ += queued_records_.emplace_back(std::move(record)).size();
+  }
+  return events;
+}
+
+std::string CallRecordLog::write_events(std::string events, const HistoryProgress& progress) try {
+  if (event_config_.max_bytes == 0) return "";
+  fs::create_directories(event_config_.directory);
+  require_free_space(event_config_.directory);
+  event_log_.write_events(read_monotonic_clock(), std::move(events), progress);
+  return "";
+} catch (const std::exception& error) {
+  event_log_.record_loss();
+  return error.what();
+}
+
+void CallRecordLog::set_write_error(const std::string& error) {
+  const std::scoped_lock lock(error_mutex_);
+  if (std::exchange(write_error_, error) == error) return;
+  error.empty() ? log_info("call records are written again")
+                : log_error("call records cannot be written", {{"error", error}});
+}
+
+std::string CallRecordLog::describe_problem() const {
+  if (read_monotonic_clock() - write_time_.load() > kDiskStallTimeout)
+    return config_.directory.string() + " does not respond";
+  const std::scoped_lock lock(error_mutex_);
+  return write_error_;
+}
+
+void CallRecordLog::write_queued_records() {
   const fs::path path = config_.directory / "calls.jsonl";
   // It is opened for each write, because an operator may have moved, replaced or deleted it.
   terminate_last_line(path);
   spdlog::sinks::rotating_file_sink_st file(path, config_.max_bytes / kFileCount, kFileCount - 1);
   file.set_pattern("%v");
-  require_free_space();
-  const Instant now = read_monotonic_clock();
-  const MeshTime wall_time = read_wall_clock();
-  for (const CallHistory& call : calls) {
-    const std::string line = format_call_record(call, relays, now, wall_time);
-    file.log({"", spdlog::level::info, line});
+  require_free_space(config_.directory);
+  while (!queued_records_.empty()) {
+    size_t count = std::min(queued_records_.size(), kRecordsPerFlush);
+    for (size_t index = 0; index < count; ++index) file.log({"", spdlog::level::info, queued_records_[index]});
+    file.flush();
+    for (; count > 0; --count, queued_records_.pop_front()) queued_bytes_ -= queued_records_.front().size();
   }
-  file.flush();
 }
 
 void CallRecordLog::search_records(const HttpRequest& request, const HttpResponder& respond) {
@@ -182,7 +225,7 @@ void CallRecordLog::search_records(const HttpRequest& request, const HttpRespond
 
 Duration CallRecordLog::fail_stalled_searches() {
   const std::scoped_lock lock(responder_mutex_);
-  if (read_monotonic_clock() - search_progress_time_.load() > kSearchStallTimeout) {
+  if (read_monotonic_clock() - search_progress_time_.load() > kDiskStallTimeout) {
     for (const HttpResponder& respond : search_responders_)
       respond(make_error_response(503, "timeout", "reads of " + config_.directory.string() + " do not return"));
   }

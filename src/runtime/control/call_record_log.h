@@ -1,10 +1,11 @@
 // Writes a record of each ended call to rotating files, and searches them. Records are no part of the ledger: a failure
-// here loses records, and never delays or fails an admission.
+// here delays or loses records, and never delays or fails an admission.
 #pragma once
 
 #include <deque>
 #include <future>
 
+#include "runtime/control/event_log.h"
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/control/live_session_file.h"
 #include "runtime/control/supervisor/periodic_thread.h"
@@ -32,6 +33,11 @@ class CallRecordLog {
 
   explicit CallRecordLog(const ControlConfig& config);
 
+  // Why records are not being written; empty if they are.
+  std::string describe_problem() const;
+
+  EventLog& get_event_log() { return event_log_; }
+
   // Answers GET kCallRecordsPath from another thread.
   void search_records(const HttpRequest& request, const HttpResponder& respond);
 
@@ -43,25 +49,34 @@ class CallRecordLog {
   bool modify_service(const LedgerReplicator::ServiceAction& action);
   // Returns how long to wait before the next call.
   Duration write_ended_calls();
-  // Throws if the disk is nearly full or the write fails.
-  void write_records(const std::vector<CallHistory>& calls, const RelayDirectory& relays);
+  // Returns the events of ended, as in EventBlock.
+  std::string queue_records(const EndedCalls& ended, const RelayDirectory& relays);
+  // Returns the error, or an empty string.
+  std::string write_events(std::string events, const HistoryProgress& progress);
+  // Throws if the disk is nearly full or a write fails. The records that may be unwritten then stay queued.
+  void write_queued_records();
+  void set_write_error(const std::string& error);
   // Answers every pending search once the running one has stopped reading, as on a hung disk.
   Duration fail_stalled_searches();
-  void require_free_space() const;
+  void require_free_space(const std::filesystem::path& directory) const;
   // Logs a failure, after which a later call replaces the whole file.
   void save_live_sessions(const std::vector<ReportedSession>& unsaved_sessions);
 
   const CallRecordConfig config_;
   const uint64_t min_free_disk_bytes_;
+  const CallRecordConfig event_config_;
+  EventLog event_log_;
   std::mutex replicator_mutex_;
   LedgerReplicator* replicator_ = nullptr;
   LiveSessionFile session_file_;
   // When session_file_ must next be replaced; kNever while it has every session.
   Instant replacement_time_ = kNever;
-  uint64_t unwritten_count_ = 0;
-  uint64_t logged_loss_count_ = 0;
-  std::string last_error_;
-  Instant loss_log_time_ = kDistantPast;
+  std::deque<std::string> queued_records_;
+  size_t queued_bytes_ = 0;
+  mutable std::mutex error_mutex_;
+  std::string write_error_;
+  // When write_ended_calls last began.
+  std::atomic<Instant> write_time_ = read_monotonic_clock();
   std::stop_source search_stop_source_;
   std::atomic<Instant> search_progress_time_;
   std::mutex responder_mutex_;

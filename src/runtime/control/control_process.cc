@@ -5,15 +5,19 @@
 
 #include "runtime/control/call_json.h"
 #include "runtime/control/call_record_log.h"
+#include "runtime/control/event_api.h"
 #include "runtime/control/leader_api.h"
 #include "runtime/control/node_status.h"
+#include "runtime/control/region_json.h"
 #include "runtime/control/request_forwarder.h"
 #include "runtime/dashboard/dashboard_files.h"
+#include "runtime/http/server_proof.h"
 #include "runtime/operator/call_record_files.h"
 #include "runtime/support/logging.h"
 #include "runtime/support/process_limits.h"
 #include "runtime/support/signal_receiver.h"
 #include "wire/load_report_codec.h"
+#include "wire/relay_assignment.h"
 
 namespace wovenline {
 namespace {
@@ -63,7 +67,7 @@ class ControlNode {
         replicator_(config_, supervisor_),
         leader_api_(config_, replicator_, workers_, read_workers_),
         peer_exchange_(config_),
-        status_pages_(config_, supervisor_, replicator_, peer_exchange_),
+        status_pages_(config_, supervisor_, replicator_, peer_exchange_, call_records_),
         forwarder_(config_, replicator_, [this](const HttpRequest& request, const HttpResponder& respond) {
           leader_api_.execute_request(request, respond);
         }) {
@@ -113,12 +117,25 @@ class ControlNode {
         .value_or(make_unknown_path_response());
   }
 
+  HttpResponse make_proof_response(const HttpRequest& request) const {
+    const auto config = config_.get_config();
+    std::vector<std::string> identities = config->alias_urls;
+    identities.insert(identities.end(),
+                      {config->name, config->get_own_node().url, "http://" + config->listen.to_string()});
+    std::string proofs;
+    for (const auto* tokens : {&config->api_tokens, &config->relay_tokens, &config->peer_tokens})
+      proofs += create_server_proofs(request, *tokens, identities);
+    return {200, "text/plain", std::move(proofs)};
+  }
+
   // Runs before the body is read. The handlers below check no token.
   HeaderDecision authenticate_request(const HttpRequest& request) {
     const auto config = config_.get_config();
     const std::string_view path = request.get_path();
-    if (path == kLoadReportPath) {
-      if (has_token(request, config->relay_tokens)) return {.is_authenticated = true};
+    if (path == kLoadReportPath || path == kRelayAssignmentPath) {
+      if (has_token(request, config->relay_tokens))
+        return {.is_authenticated = true,
+                .max_body_size = path == kLoadReportPath ? kMaxLoadReportSize : kMaxApiBodySize};
       status_pages_.count_load_report(false);
       return {make_unauthorized_response("the relay's first mesh key is not in this node's mesh_key_file")};
     }
@@ -139,8 +156,10 @@ class ControlNode {
   void handle_request(HttpRequest request, HttpResponder respond) {
     const std::string_view path = request.get_path();
     if (path == kLoadReportPath || path == kForwardedReportPath) return receive_load_report(request, respond);
+    if (path == kRelayAssignmentPath) return forwarder_.route_request(std::move(request), std::move(respond));
     if (path.starts_with("/internal/")) return handle_peer_request(std::move(request), respond);
     if (path.starts_with("/v1/")) return handle_api_request(std::move(request), std::move(respond));
+    if (path == kServerProofPath && !config_.get_config()->tls) return respond(make_proof_response(request));
     if (auto file = find_dashboard_file(path)) return respond(std::move(*file));
     respond(make_health_response(path));
   }
@@ -153,12 +172,16 @@ class ControlNode {
     };
     const std::string_view path = request.get_path();
     const ApiTarget target = match_api_path(path);
-    const bool is_local = path == "/v1/status" || path == "/v1/mesh" || path == kCallRecordsPath;
+    const bool is_local = path == "/v1/status" || path == "/v1/mesh" || path == "/v1/regions" ||
+                          path == kCallRecordsPath || path == kEventsPath;
     if (!is_local && target.route == ApiRoute::kUnknown) return respond(make_unknown_path_response());
     if (auto error = check_method(request, is_local ? "GET" : target.allowed_methods))
       return respond(std::move(*error));
     if (!is_local) return forwarder_.route_request(std::move(request), std::move(respond));
     if (path == kCallRecordsPath) return call_records_.search_records(request, respond);
+    if (path == kEventsPath) return event_api_.serve_reader(request, respond);
+    if (path == "/v1/regions")
+      return respond(make_json_response(describe_regions(replicator_.read_service(make_probe_list))));
     if (path == "/v1/status") return respond(make_json_response(status_pages_.describe_node()));
     read_workers_.post_task([this, respond, include_details = request.find_query_parameter("details") != "false"] {
       respond(make_json_response(status_pages_.describe_mesh_view(include_details)));
@@ -198,6 +221,8 @@ class ControlNode {
   void handle_peer_request(HttpRequest request, const HttpResponder& respond) {
     const std::string_view path = request.get_path();
     if (path == kForwardPath) return forwarder_.receive_forwarded_requests(request.body, respond);
+    if (path == kEventQueryPath) return event_api_.serve_peer(request, respond);
+    if (path == kSourceAddressPath) return respond({200, "text/plain", request.source_ip.to_string()});
     if (path == kExchangePath) {
       return respond(make_json_response(
           peer_exchange_.answer_exchange(nlohmann::json::parse(request.body), status_pages_.describe_node())));
@@ -221,8 +246,9 @@ class ControlNode {
   // For listings and views of the mesh.
   WorkerPool read_workers_{1};
   WorkerPool supervisor_workers_;
-  // It is destroyed after the handover, because its disk may hang.
+  // These two are destroyed after the handover, because their disk may hang.
   CallRecordLog call_records_{*config_.get_config()};
+  EventApi event_api_{config_, call_records_.get_event_log()};
   MemberSupervisor supervisor_;
   LedgerReplicator replicator_;
   CallRecordLog::Subscription call_record_subscription_{call_records_, replicator_};

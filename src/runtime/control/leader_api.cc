@@ -7,7 +7,9 @@
 #include "common/input_error.h"
 #include "runtime/control/call_json.h"
 #include "runtime/control/mesh_json.h"
+#include "runtime/control/policy_json.h"
 #include "runtime/support/logging.h"
+#include "wire/load_report_codec.h"
 
 namespace wovenline {
 namespace {
@@ -36,6 +38,7 @@ bool remove_prefix(std::string_view& text, std::string_view prefix) {
 
 ApiTarget match_api_path(std::string_view path) {
   if (path == "/v1/calls") return {ApiRoute::kCallList, {}, "GET"};
+  if (path == "/v1/policy") return {ApiRoute::kPolicy, {}, "GET, PATCH"};
   if (remove_prefix(path, "/v1/relays/")) return {ApiRoute::kRelay, path, "DELETE"};
   if (!remove_prefix(path, "/v1/calls/")) return {};
   const std::string_view identifier = path.substr(0, path.find('/'));
@@ -47,6 +50,7 @@ ApiTarget match_api_path(std::string_view path) {
 }
 
 void LeaderApi::execute_request(const HttpRequest& request, const HttpResponder& respond) try {
+  if (request.get_path() == kRelayAssignmentPath) return assign_relay_id(request.body, respond);
   const ApiTarget target = match_api_path(request.get_path());
   switch (target.route) {
     case ApiRoute::kCall:
@@ -60,6 +64,8 @@ void LeaderApi::execute_request(const HttpRequest& request, const HttpResponder&
       return describe_call_quality(decode_call_name(target.identifier), respond);
     case ApiRoute::kRelay:
       return remove_relay(target.identifier, respond);
+    case ApiRoute::kPolicy:
+      return request.method == "PATCH" ? change_policy(request.body, respond) : describe_policy(respond);
     case ApiRoute::kUnknown:
       return respond(make_error_response(404, "unknown_path", "the leader does not know this path"));
   }
@@ -114,8 +120,10 @@ void LeaderApi::describe_diagnostics(const std::string& call_name, const HttpRes
                       if (entry == nullptr) return make_not_found_response;
                       return [this, snapshot = take_mesh_snapshot(service, now), record = entry->get_record(),
                               activity = entry->activity, now] {
-                        return make_json_response(describe_call_diagnostics(
-                            snapshot, record, activity, call_inspector_.inspect_call(now, record.call_id), now));
+                        const InspectionResult result = call_inspector_.inspect_call(now, record.call_id);
+                        return make_json_response(
+                            describe_call_diagnostics(snapshot, record, activity, result.callers, now,
+                                                      count_other_reporting_relays(snapshot, result.answering_relays)));
                       };
                     });
 }
@@ -133,6 +141,20 @@ void LeaderApi::describe_call_quality(const std::string& call_name, const HttpRe
   });
 }
 
+void LeaderApi::assign_relay_id(const std::string& body, const HttpResponder& respond) {
+  const std::optional<AssignmentRequest> request =
+      open_assignment_request(to_bytes(body), config_.get_config()->admission.keys);
+  if (!request) throw InputError("the request is malformed or is not sealed with a known mesh key");
+  const RelayContact contact{.region = request->region, .addresses = request->addresses};
+  replicator_.modify_service([&](AdmissionService& service, Instant now) {
+    service.assign_relay_id(now, contact, [respond](const std::variant<uint32_t, CallError>& result) {
+      const CallError* error = std::get_if<CallError>(&result);
+      respond(error != nullptr ? make_error_response(503, error->code, error->message)
+                               : make_json_response({{"generation", std::get<uint32_t>(result)}}));
+    });
+  });
+}
+
 void LeaderApi::remove_relay(std::string_view relay_text, const HttpResponder& respond) {
   uint32_t relay = 0;
   if (!absl::SimpleAtoi(std::string(relay_text), &relay) || relay == kNoRelay || relay > UINT16_MAX) {
@@ -140,6 +162,26 @@ void LeaderApi::remove_relay(std::string_view relay_text, const HttpResponder& r
   }
   replicator_.modify_service(
       [&](AdmissionService& service, Instant now) { service.remove_relay(now, relay, make_reply_callback(respond)); });
+}
+
+void LeaderApi::describe_policy(const HttpResponder& respond) {
+  read_linearizably(respond, kMaxPageSize, [](const AdmissionService& service, Instant now) -> ResponseBuilder {
+    return [policy = service.get_ledger().get_policy(), pending_count = service.count_relays_without_policy(now)] {
+      return make_json_response({{"rules", describe_policy_rules(policy)}, {"pending_relay_count", pending_count}});
+    };
+  });
+}
+
+void LeaderApi::change_policy(const std::string& body, const HttpResponder& respond) {
+  const std::vector<PolicyChange> changes = parse_policy_changes(body);
+  replicator_.modify_service([&](AdmissionService& service, Instant) {
+    service.change_policy(changes, [this, respond](const std::variant<TrafficPolicy, CallReply>& result) {
+      if (const CallReply* denial = std::get_if<CallReply>(&result)) return make_reply_callback(respond)(*denial);
+      workers_.post_task([respond, policy = std::get<TrafficPolicy>(result)] {
+        respond(make_json_response({{"rules", describe_policy_rules(policy)}}));
+      });
+    });
+  });
 }
 
 void LeaderApi::read_linearizably(const HttpResponder& respond, size_t unit_count,
@@ -165,7 +207,8 @@ void LeaderApi::read_linearizably(const HttpResponder& respond, size_t unit_coun
 ReplyCallback LeaderApi::make_reply_callback(const HttpResponder& respond) {
   return [this, respond = respond](CallReply reply) mutable {
     workers_.post_task([this, respond = std::move(respond), reply = std::move(reply)] {
-      respond(make_call_response(reply, config_.get_config()->admission.keys));
+      const auto config = config_.get_config();
+      respond(make_call_response(reply, config->admission.keys, config->turn_tls_address));
     });
   };
 }

@@ -1,4 +1,4 @@
-// The requests that only the leader can answer: everything under /v1/calls and /v1/relays.
+// The requests that only the leader can answer: everything under /v1/calls, /v1/relays and /v1/policy, and relay IDs.
 #pragma once
 
 #include "runtime/control/call_inspector.h"
@@ -27,9 +27,12 @@ class LeaderApi {
 
   void submit_call_request(CallMethod method, std::string call_name, const std::string& body,
                            const HttpResponder& respond);
+  void describe_policy(const HttpResponder& respond);
+  void change_policy(const std::string& body, const HttpResponder& respond);
   void list_calls(const HttpRequest& request, const HttpResponder& respond);
   void describe_diagnostics(const std::string& call_name, const HttpResponder& respond);
   void describe_call_quality(const std::string& call_name, const HttpResponder& respond);
+  void assign_relay_id(const std::string& body, const HttpResponder& respond);
   void remove_relay(std::string_view relay_text, const HttpResponder& respond);
 
   // Answers with what read returns, once the state that it saw has proved current. A read with a unit_count of
@@ -46,7 +49,15 @@ class LeaderApi {
   ReadBudget read_budget_;
 };
 
-enum class ApiRoute : uint8_t { kUnknown, kCallList, kCall, kCallDiagnostics, kCallQuality, kRelay };
+enum class ApiRoute : uint8_t {
+  kUnknown,
+  kCallList,
+  kCall,
+  kCallDiagnostics,
+  kCallQuality,
+  kRelay,
+  kPolicy,
+};
 
 struct ApiTarget {
   ApiRoute route = ApiRoute::kUnknown;

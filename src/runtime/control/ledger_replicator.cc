@@ -69,6 +69,7 @@ Duration LedgerReplicator::run_step() try {
     // After a bootstrap or a recovery, the stored log need not continue the one in memory.
     step_down("etcd restarted");
     etcd_start_count_ = member.start_count;
+    preloader_.emplace(config_.get_config()->etcd);
     head_ = {};
     claim_ = {};
     is_caught_up_ = false;
@@ -78,6 +79,7 @@ Duration LedgerReplicator::run_step() try {
   }
   update_majority_state(member.voter_count);
   poll_service(member);
+  if (preloader_ && member.has_complete_copy) return preload_log();
   if (!member.has_raft_leader) {
     step_down("etcd has no leader");
     return kFollowInterval;
@@ -135,6 +137,17 @@ Duration LedgerReplicator::append_next_batch() {
   const std::vector<ConfirmationCallback> waiters = service_.confirm_batch_and_take_waiters();
   lock.unlock();
   for (const ConfirmationCallback& waiter : waiters) waiter(true);
+  return Duration::zero();
+}
+
+Duration LedgerReplicator::preload_log() {
+  const PreloadResult result = preloader_->load_next_page([this](Bytes batch) {
+    const std::scoped_lock lock(mutex_);
+    return service_.apply_batch(batch) ? service_.get_applied_sequence() : 0;
+  });
+  if (result != PreloadResult::kHasMore) preloader_.reset();
+  if (result == PreloadResult::kFailed)
+    modify_service([](AdmissionService& service, Instant) { service.clear_ledger(); });
   return Duration::zero();
 }
 

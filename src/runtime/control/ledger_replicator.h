@@ -10,6 +10,7 @@
 #include "net/clocks.h"
 #include "runtime/control/buffered_entropy.h"
 #include "runtime/control/ledger_auditor.h"
+#include "runtime/control/log_preloader.h"
 
 namespace wovenline {
 
@@ -57,6 +58,7 @@ class LedgerReplicator {
   // Needs mutex_. Returns the actions, so that they can be destroyed without it.
   std::vector<ServiceAction> run_posted_actions();
   Duration append_next_batch();
+  Duration preload_log();
   Duration follow_log(const MemberStatus& member);
   void apply_page(const LogPage& page, uint64_t first_sequence);
   // Returns whether it has written a claim or tried to.
@@ -87,6 +89,7 @@ class LedgerReplicator {
 
   // Used by the thread only.
   uint64_t etcd_start_count_ = 0;
+  std::optional<LogPreloader> preloader_;
   LeaderClaim claim_;
   LogHead head_;
   size_t page_batch_count_ = 1;

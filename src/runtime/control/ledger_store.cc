@@ -11,8 +11,6 @@ using nlohmann::json;
 constexpr Duration kReadTimeout = 10s;
 constexpr std::string_view kLeaderKey = "wovenline/v1/leader";
 constexpr std::string_view kHeadKey = "wovenline/v1/head";
-// Of the largest batches, these stay below the limit of a gRPC response.
-constexpr size_t kVerifiedPageBatchCount = 32;
 
 std::string format_log_key(uint64_t sequence) { return fmt::format("wovenline/v1/log/{:016x}", sequence); }
 
@@ -80,6 +78,14 @@ LogPage LedgerStore::read_page(uint64_t first_sequence, size_t batch_count) {
 
 LogHead LedgerStore::read_head() { return parse_stored_record<LogHead>(kHeadKey, read_entries(kHeadKey)); }
 
+std::vector<std::string> LedgerStore::read_batches(uint64_t first_sequence, size_t batch_count) {
+  std::vector<std::string> batches;
+  for (EtcdEntry& entry :
+       read_entries(format_log_key(first_sequence), format_log_key(first_sequence + batch_count), batch_count))
+    batches.push_back(std::move(entry.value));
+  return batches;
+}
+
 void LedgerStore::verify_log() {
   LogHead head = read_head();
   if (parse_stored_record<LeaderClaim>(kLeaderKey, read_entries(kLeaderKey)).stored_value.empty() &&
@@ -95,9 +101,9 @@ void LedgerStore::verify_log() {
 bool LedgerStore::verify_batches(const LogHead& head) {
   size_t checkpoint_count = 0;
   for (uint64_t sequence = head.first_sequence; sequence <= head.last_sequence;) {
-    const uint64_t end_sequence = std::min(sequence + kVerifiedPageBatchCount, head.last_sequence + 1);
+    const uint64_t end_sequence = std::min(sequence + kMaxRangeBatchCount, head.last_sequence + 1);
     for (const EtcdEntry& entry :
-         read_entries(format_log_key(sequence), format_log_key(end_sequence), kVerifiedPageBatchCount)) {
+         read_entries(format_log_key(sequence), format_log_key(end_sequence), kMaxRangeBatchCount)) {
       const std::optional<ParsedBatch> batch = parse_batch(to_bytes(entry.value));
       if (!batch || batch->sequence != sequence || entry.key != format_log_key(sequence)) break;
       checkpoint_count += std::ranges::count_if(batch->operations, [](const LedgerOperation& operation) {

@@ -48,13 +48,18 @@ class DamagedLogError : public ClusterError {
 // One thread at a time may use an instance. Every method throws ClusterError.
 class LedgerStore {
  public:
+  // Of the largest batches, these stay below the limit of a gRPC response.
+  static constexpr size_t kMaxRangeBatchCount = 32;
+
   explicit LedgerStore(const EtcdConfig& config)
       : client_(config.client_socket), write_timeout_(config.get_write_timeout()) {}
 
   // Reads one consistent state of the local member, which may be behind, with up to batch_count batches.
   LogPage read_page(uint64_t first_sequence, size_t batch_count);
-  // These two read the local member too, and work on a learner.
+  // These three read the local member too, and work on a learner.
   LogHead read_head();
+  // Those of the range that are still stored.
+  std::vector<std::string> read_batches(uint64_t first_sequence, size_t batch_count);
   // Reads every record. Throws DamagedLogError unless they rebuild the whole ledger.
   void verify_log();
   // Replaces the claim. A page read afterwards shows the result.

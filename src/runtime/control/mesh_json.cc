@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "common/enum_name.h"
 #include "control/trunk_totals.h"
 #include "runtime/control/call_json.h"
 #include "runtime/control/mesh_components.h"
@@ -54,6 +55,7 @@ json describe_relay(const MeshSnapshot::Relay& relay, ViewValidity validity) {
           {"primary_callers", make_optional_value(is_known, report.primary_caller_count)},
           {"degraded_callers", make_optional_value(is_known, report.degraded_caller_count)},
           {"silent_callers", make_optional_value(is_known, report.silent_caller_count)},
+          {"clock", make_optional_value(is_known, find_enum_name(kClockConditionNames, report.clock_condition))},
           {"cpu_load", make_optional_value(is_known, report.cpu_load)},
           {"layers",
            make_optional_value(is_known, describe_packet_counts(report.expected_packets, report.on_time_packets))}};
@@ -252,8 +254,14 @@ json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool inc
   return mesh;
 }
 
+size_t count_other_reporting_relays(const MeshSnapshot& snapshot, const std::set<RelayId>& excluded_relays) {
+  return std::ranges::count_if(snapshot.relays, [&](const auto& entry) {
+    return is_current(entry.second) && !excluded_relays.contains(entry.first);
+  });
+}
+
 json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& record, const CallActivity& activity,
-                               const json& callers, Instant now) {
+                               const json& callers, Instant now, size_t pending_answer_count) {
   json call = describe_call(record);
   for (size_t index = 0; index < record.placement.size(); ++index) {
     call["participants"][index]["relays"] = list_relay_names(snapshot, record.placement[index]);
@@ -283,7 +291,7 @@ json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& r
     }
     call["routes"].push_back(std::move(route));
   }
-  call["findings"] = list_call_findings(call, list_unobserved_relays(snapshot, carrying_relays));
+  call["findings"] = list_call_findings(call, list_unobserved_relays(snapshot, carrying_relays), pending_answer_count);
   return call;
 }
 

@@ -40,8 +40,13 @@ inline nlohmann::json make_optional_value(bool is_known, nlohmann::json value) {
 // Individual trunks and routes are left out unless include_details is set: 320 relays have 15,000 trunks.
 nlohmann::json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool include_details);
 
-// The call's placement, and the routes and trunks between the relays that carry it.
+// The relays with a current report that are not in excluded_relays.
+size_t count_other_reporting_relays(const MeshSnapshot& snapshot, const std::set<RelayId>& excluded_relays);
+
+// The call's placement, and the routes and trunks between the relays that carry it. pending_answer_count relays have
+// yet to say whether they have one of its callers.
 nlohmann::json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& record,
-                                         const CallActivity& activity, const nlohmann::json& callers, Instant now);
+                                         const CallActivity& activity, const nlohmann::json& callers, Instant now,
+                                         size_t pending_answer_count = 0);
 
 }  // namespace wovenline

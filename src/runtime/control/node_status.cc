@@ -24,6 +24,8 @@ struct NodeStatusPages::Summary {
   size_t usable_link_count = 0;
   uint64_t capacity_callers = 0;
   uint64_t degraded_caller_count = 0;
+  uint64_t restored_call_count = 0;
+  uint64_t expired_relay_count = 0;
   ViewValidity validity;
   bool is_silent_count_known = false;
   // Whether the ledger is current and the state of each of its relays is known.
@@ -33,6 +35,8 @@ struct NodeStatusPages::Summary {
 NodeStatusPages::Summary NodeStatusPages::summarize_service(const AdmissionService& service, Instant now) const {
   Summary summary{service.get_call_count(), service.get_abandoned_call_count(), service.get_applied_sequence(),
                   service.count_live_relays(now)};
+  summary.restored_call_count = service.get_restored_call_count();
+  summary.expired_relay_count = service.get_ledger().get_fleet_state().expired_relay_count;
   const RelayRegistry& registry = service.get_relay_registry();
   for (const auto& [id, contact] : *service.get_ledger().get_directory()) {
     const RelayState* state = registry.find_relay(id);
@@ -62,6 +66,7 @@ NodeStatusPages::Summary NodeStatusPages::read_summary() const {
 NodeInventory NodeStatusPages::get_inventory() const {
   NodeInventory inventory = initial_inventory_;
   set_inventory_keys(inventory, config_.get_config()->admission.keys);
+  inventory.reached_limits = limit_monitor_.poll_limits(read_monotonic_clock());
   return inventory;
 }
 
@@ -77,6 +82,7 @@ std::optional<CallError> NodeStatusPages::find_service_error(const MemberStatus&
 }
 
 std::string NodeStatusPages::describe_problem(const MemberStatus& member) const {
+  if (std::string problem = peers_.describe_source_address_problem(); !problem.empty()) return problem;
   if (!member.problem.empty() || member.state != MemberState::kServing) return member.problem;
   if (const auto error = find_service_error(member)) return error->message;
   if (const std::string name = peers_.find_unreachable_etcd_peer(); !name.empty())
@@ -101,6 +107,8 @@ std::optional<HttpResponse> NodeStatusPages::find_health_response(std::string_vi
 
 MemberStatus NodeStatusPages::describe_member() const {
   MemberStatus member = supervisor_.get_status();
+  if (std::string problem = peers_.describe_source_address_problem(); !problem.empty())
+    member.problem = std::move(problem);
   member.unusable_node_names = peers_.list_unusable_peers();
   if (find_expiry_error(initial_inventory_)) member.unusable_node_names.insert(member.node_name);
   return member;
@@ -113,6 +121,7 @@ json NodeStatusPages::describe_node() const {
   json node{{"name", config->name},
             {"state", member.state},
             {"problem", make_optional_text(describe_problem(member))},
+            {"call_record_problem", make_optional_text(call_records_.describe_problem())},
             {"is_leader", replicator_.is_leader()},
             {"leader", make_optional_text(replicator_.get_leader_name())},
             {"is_caught_up", replicator_.is_caught_up()},
@@ -167,6 +176,8 @@ HttpResponse NodeStatusPages::make_metrics_response() const {
                  member.has_raft_leader);
   page.add_gauge("control_has_problem", "1 while /v1/status of this node has a problem.",
                  !describe_problem(member).empty());
+  page.add_gauge("control_has_call_record_problem", "1 while call records cannot be written.",
+                 !call_records_.describe_problem().empty());
   page.add_gauge("control_nodes", "Control nodes in the configuration.", config_.get_config()->nodes.size());
   page.add_gauge("control_voters", "Voting etcd members.", member.voter_count);
   page.add_gauge("control_storage_full", "1 while the disk or the etcd quota is nearly full.", member.is_storage_full);
@@ -174,10 +185,16 @@ HttpResponse NodeStatusPages::make_metrics_response() const {
   page.add_gauge("control_fsync_seconds", "The recent mean duration of etcd's fsync.", member.fsync_ms / 1e3);
   page.add_gauge("control_database_bytes", "Size of the etcd database file.", member.database_bytes);
   page.add_counter("control_etcd_starts_total", "Starts of the etcd member.", member.start_count);
-  if (summary.validity.has_current_ledger) page.add_gauge("control_calls", "Admitted calls.", summary.call_count);
+  if (summary.validity.has_current_ledger) {
+    page.add_gauge("control_calls", "Admitted calls.", summary.call_count);
+    page.add_counter("control_expired_relays_total", "Relays that have expired since the ledger was created.",
+                     summary.expired_relay_count);
+  }
   page.add_gauge("control_ledger_sequence", "The last batch that this node has applied.", summary.applied_sequence);
   page.add_counter("control_abandoned_calls_total", "Calls released because relays reported them idle.",
                    summary.abandoned_call_count);
+  page.add_counter("control_restored_calls_total", "Released calls that a relay reported as live.",
+                   summary.restored_call_count);
   page.add_gauge("control_indirect_relays", "Relays whose reports arrive only through another control node.",
                  peers_.count_indirect_relays());
   if (summary.is_silent_count_known)

@@ -2,11 +2,13 @@
 // be current is null in JSON and absent from the metrics.
 #pragma once
 
+#include "runtime/control/call_record_log.h"
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/control/peer_exchange.h"
 #include "runtime/control/trunk_history_file.h"
 #include "runtime/http/http_message.h"
 #include "runtime/operator/node_inventory.h"
+#include "runtime/support/limit_monitor.h"
 
 namespace wovenline {
 
@@ -15,8 +17,8 @@ class NodeStatusPages {
  public:
   // The references outlive this object.
   NodeStatusPages(const LiveConfig& config, const MemberSupervisor& supervisor, const LedgerReplicator& replicator,
-                  const PeerExchange& peers)
-      : config_(config), supervisor_(supervisor), replicator_(replicator), peers_(peers) {}
+                  const PeerExchange& peers, const CallRecordLog& call_records)
+      : config_(config), supervisor_(supervisor), replicator_(replicator), peers_(peers), call_records_(call_records) {}
 
   // Answers the paths of liveness and readiness; returns nullopt for any other.
   std::optional<HttpResponse> find_health_response(std::string_view path, bool accepts_connections) const;
@@ -49,12 +51,18 @@ class NodeStatusPages {
   const MemberSupervisor& supervisor_;
   const LedgerReplicator& replicator_;
   const PeerExchange& peers_;
+  const CallRecordLog& call_records_;
   const NodeInventory initial_inventory_ = read_node_inventory({}, config_.get_config()->tls.value_or(TlsFiles()));
   std::array<std::atomic<uint64_t>, kCountedStatuses.size() + 1> response_counts_{};
   std::atomic<uint64_t> response_microseconds_ = 0;
   std::atomic<uint64_t> accepted_report_count_ = 0;
   std::atomic<uint64_t> rejected_report_count_ = 0;
-  // Last, because its thread uses the other members.
+  mutable LimitMonitor limit_monitor_;
+  // Last, because their threads use the other members.
+  PeriodicThread limit_thread_{[this] {
+    limit_monitor_.poll_limits(read_monotonic_clock());
+    return 1s;
+  }};
   TrunkHistoryFile trunk_history_{config_, [this] { return read_snapshot(); }};
 };
 

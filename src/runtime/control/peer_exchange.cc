@@ -1,6 +1,9 @@
 #include "runtime/control/peer_exchange.h"
 
+#include <fmt/format.h>
+
 #include "net/clocks.h"
+#include "runtime/operator/certificates.h"
 
 namespace wovenline {
 namespace {
@@ -16,19 +19,36 @@ constexpr size_t kMaxReportConnections = 512;
 constexpr Duration kEtcdProbeInterval = 1s;
 constexpr int kMaxEtcdProbeFailureCount = 3;
 
-HttpClientConfig make_report_client_config(const ControlConfig& config) {
+HttpClientConfig make_report_client_config(const LiveConfig& config) {
   HttpClientConfig client_config = make_peer_client_config(config);
   client_config.max_connections_per_origin = client_config.max_waiting_requests_per_origin = kMaxReportConnections;
   return client_config;
+}
+
+// etcd also accepts a source address through the DNS names of a certificate, which a node does not resolve.
+bool is_certified_by_ip(const ControlConfig& config) {
+  const auto url = HttpUrl::parse_text(config.get_own_node().etcd_peer_url);
+  return config.tls && url && IpAddress::parse_text(url->host);
+}
+
+// result is that of a request for kSourceAddressPath.
+std::optional<IpAddress> find_uncertified_source_ip(const TlsFiles& tls, const HttpResult& result) {
+  const auto ip = result.has_status(200) ? IpAddress::parse_text(result.response->body) : std::nullopt;
+  try {
+    return ip && !is_certificate_for_host(tls.certificate_file, ip->to_string()) ? ip : std::nullopt;
+  } catch (const std::exception&) {
+    // certificate_file may be unreadable while it is replaced.
+    return std::nullopt;
+  }
 }
 
 }  // namespace
 
 PeerExchange::PeerExchange(const LiveConfig& config)
     : config_(config),
-      poll_client_(make_peer_client_config(*config.get_config())),
-      report_client_(make_report_client_config(*config.get_config())),
-      etcd_probe_client_({.tls = make_peer_client_config(*config.get_config()).tls}),
+      poll_client_(make_peer_client_config(config)),
+      report_client_(make_report_client_config(config)),
+      etcd_probe_client_({.tls = make_peer_client_config(config).tls}),
       thread_([this] { return poll_peers(); }) {}
 
 json PeerExchange::answer_exchange(const json& request, json own_status) {
@@ -93,14 +113,42 @@ void PeerExchange::probe_etcd_peer(const ControlNodeAddress& node) {
   EtcdProbe& probe = etcd_probes_[node.name];
   if (read_monotonic_clock() < probe.next_time) return;
   probe.next_time = kNever;
-  etcd_probe_client_.send_request(
-      node.etcd_peer_url, make_peer_port_request(*config_.get_config(), "/version"), kRequestTimeout,
-      [this, &probe, name = node.name](const HttpResult& result) {
-        const std::scoped_lock lock(mutex_);
-        const bool has_failed = !result.response && list_reachable_peers(kOverdueTimeout).contains(name);
-        probe = {read_monotonic_clock() + kEtcdProbeInterval,
-                 has_failed ? std::min(probe.failure_count + 1, kMaxEtcdProbeFailureCount) : 0};
-      });
+  etcd_probe_client_.send_request(node.etcd_peer_url, {.target = "/version"}, kRequestTimeout,
+                                  [this, node](const HttpResult& result) {
+                                    if (!result.response && is_certified_by_ip(*config_.get_config()))
+                                      return request_source_address(node);
+                                    finish_etcd_probe(node.name, result.response.has_value(), std::nullopt);
+                                  });
+}
+
+void PeerExchange::request_source_address(const ControlNodeAddress& node) {
+  const auto config = config_.get_config();
+  etcd_probe_client_.send_request(node.url, make_peer_request(*config, std::string(kSourceAddressPath), ""),
+                                  kRequestTimeout, [this, config, name = node.name](const HttpResult& result) {
+                                    finish_etcd_probe(name, false, find_uncertified_source_ip(*config->tls, result));
+                                  });
+}
+
+void PeerExchange::finish_etcd_probe(const std::string& peer_name, bool has_response,
+                                     std::optional<IpAddress> uncertified_source_ip) {
+  const std::scoped_lock lock(mutex_);
+  EtcdProbe& probe = etcd_probes_.at(peer_name);
+  const bool has_failed = !has_response && list_reachable_peers(kOverdueTimeout).contains(peer_name);
+  probe = {read_monotonic_clock() + kEtcdProbeInterval,
+           has_failed ? std::min(probe.failure_count + 1, kMaxEtcdProbeFailureCount) : 0, uncertified_source_ip};
+}
+
+std::string PeerExchange::describe_source_address_problem() const {
+  const auto config = config_.get_config();
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [peer_name, probe] : etcd_probes_) {
+    if (!probe.uncertified_source_ip || config->find_node(peer_name) == nullptr) continue;
+    return fmt::format(
+        "the certificate of {0} lacks its source address {1}, so the etcd of {2} refuses it; add that address to "
+        "source_ips of {0} in hosts.toml, run 'wovenline init' again, install the certificate and restart the node",
+        config->name, probe.uncertified_source_ip->to_string(), peer_name);
+  }
+  return "";
 }
 
 std::set<std::string> PeerExchange::list_reachable_peers(Duration max_age) const {

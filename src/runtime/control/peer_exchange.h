@@ -11,6 +11,8 @@ namespace wovenline {
 
 inline constexpr std::string_view kExchangePath = "/internal/v1/exchange";
 inline constexpr std::string_view kForwardedReportPath = "/internal/v1/forwarded-report";
+// The response is the source address of the request, as text.
+inline constexpr std::string_view kSourceAddressPath = "/internal/v1/source-address";
 
 // Both have held without interruption for kSilenceTimeout, so a relay's silence began while they held.
 struct NodeConnectivity {
@@ -36,6 +38,8 @@ class PeerExchange {
   std::string find_partitioned_peer() const;
   // A peer that serves, but whose etcd_peer_url does not answer this node; empty if there is none.
   std::string find_unreachable_etcd_peer() const;
+  // The cause and the remedy if a peer's etcd refuses this node's source address; empty otherwise.
+  std::string describe_source_address_problem() const;
   NodeConnectivity get_connectivity() const;
   size_t count_indirect_relays() const;
 
@@ -60,6 +64,8 @@ class PeerExchange {
     // kNever while a request is pending.
     Instant next_time = kDistantPast;
     int failure_count = 0;
+    // This node's address as the peer sees it, if the probe has failed and this node's certificate lacks the address.
+    std::optional<IpAddress> uncertified_source_ip;
   };
   // A series of events without a gap over kOverdueTimeout.
   struct EventSeries {
@@ -75,6 +81,10 @@ class PeerExchange {
   Duration poll_peers();
   // Needs mutex_.
   void probe_etcd_peer(const ControlNodeAddress& node);
+  // Completes a failed probe of the node's etcd.
+  void request_source_address(const ControlNodeAddress& node);
+  void finish_etcd_probe(const std::string& peer_name, bool has_response,
+                         std::optional<IpAddress> uncertified_source_ip);
   void store_reply(const std::string& peer_name, const HttpResult& result);
 
   const LiveConfig& config_;

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "common/input_error.h"
+#include "common/limit_counter.h"
 
 namespace wovenline {
 namespace {
@@ -20,13 +21,15 @@ constexpr size_t kMaxWaitingRequests = 65'536;
 constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kIdleInterval = 100ms;
 
+const LimitCounter kQueueLimit("unforwarded_requests", "API requests get 503, because the leader does not keep up");
+
 // Requests wait this long for an election. A node that has had no leader for longer refuses at once, so that clients
 // move to another node.
 Duration get_leader_wait_timeout(const ControlConfig& config) { return 200ms + 2 * config.etcd.election_timeout; }
 // Two appends at their timeout.
 Duration get_forward_timeout(const ControlConfig& config) { return 2s + 4 * config.etcd.election_timeout; }
 
-HttpClientConfig make_client_config(const ControlConfig& config) {
+HttpClientConfig make_client_config(const LiveConfig& config) {
   HttpClientConfig client_config = make_peer_client_config(config);
   client_config.max_connections_per_origin = kMaxSentGroups;
   return client_config;
@@ -76,7 +79,7 @@ RequestForwarder::RequestForwarder(const LiveConfig& config, const LedgerReplica
     : config_(config),
       replicator_(replicator),
       execute_request_(std::move(execute_request)),
-      client_(std::make_unique<HttpClient>(make_client_config(*config.get_config()))),
+      client_(std::make_unique<HttpClient>(make_client_config(config))),
       thread_([this] { return dispatch_requests(); }) {}
 
 RequestForwarder::~RequestForwarder() {
@@ -90,7 +93,7 @@ void RequestForwarder::route_request(HttpRequest request, HttpResponder respond)
   request.headers.clear();
   {
     const std::scoped_lock lock(mutex_);
-    if (waiting_.size() >= kMaxWaitingRequests)
+    if (!kQueueLimit.check_capacity(waiting_.size(), kMaxWaitingRequests))
       return respond(make_error_response(503, "overloaded", "too many requests are waiting for the leader"));
     waiting_.push_back({std::move(request), std::move(respond), read_monotonic_clock()});
     if (waiting_.size() > 1) return;

@@ -1,11 +1,21 @@
 #include "runtime/control/trunk_history.h"
 
+#include "common/limit_counter.h"
+
 namespace wovenline {
 namespace {
 
 constexpr int kFormatVersion = 1;
 // Per table; further entries are ignored. 320 relays have 15,000 trunks, and at most 102,080.
 constexpr size_t kMaxEntryCount = 1 << 18;
+
+const LimitCounter kEntryLimit("trunk_history", "views may omit a trunk that has been down since its relays started");
+
+// Returns whether ends was added.
+template <typename Pair>
+bool add_pair(std::set<Pair>& pairs, const Pair& ends) {
+  return !pairs.contains(ends) && kEntryLimit.check_capacity(pairs.size(), kMaxEntryCount) && pairs.insert(ends).second;
+}
 
 }  // namespace
 
@@ -28,8 +38,8 @@ bool TrunkHistory::record_snapshot(const MeshSnapshot& snapshot) {
     const auto neighbour = snapshot.relays.find(neighbour_id);
     // The region of a relay that has not reported may be a placeholder.
     if (neighbour == snapshot.relays.end() || !neighbour->second.report_age) return;
-    if (trunks_.size() < kMaxEntryCount) trunks_.insert({source.id, neighbour_id});
-    if (region_links_.size() < kMaxEntryCount) region_links_.insert({source.region, neighbour->second.contact.region});
+    add_pair(trunks_, {source.id, neighbour_id});
+    add_pair(region_links_, {source.region, neighbour->second.contact.region});
   };
   for (const auto& [id, relay] : snapshot.relays) {
     for (const LinkMeasurement& link : relay.report.links) {
@@ -43,7 +53,7 @@ bool TrunkHistory::record_snapshot(const MeshSnapshot& snapshot) {
 bool TrunkHistory::merge_history(const TrunkHistory& other) {
   const auto add_entries = [](auto& pairs, const auto& other_pairs) {
     size_t added_count = 0;
-    for (const auto& ends : other_pairs) added_count += pairs.size() < kMaxEntryCount && pairs.insert(ends).second;
+    for (const auto& ends : other_pairs) added_count += add_pair(pairs, ends);
     return added_count;
   };
   return add_entries(trunks_, other.trunks_) + add_entries(region_links_, other.region_links_) > 0;

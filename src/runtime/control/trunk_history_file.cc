@@ -39,7 +39,7 @@ TrunkHistoryFile::TrunkHistoryFile(const LiveConfig& config, SnapshotSource take
       path_(config.get_config()->data_directory / "trunk-history.json"),
       history_(load_history(path_)),
       pending_node_names_(is_cleared(path_) ? std::set<std::string>() : list_peer_names(*config.get_config())),
-      client_(make_peer_client_config(*config.get_config())),
+      client_(make_peer_client_config(config)),
       thread_([this, take_snapshot = std::move(take_snapshot)] {
         request_peer_histories();
         const auto [snapshot, validity] = take_snapshot();

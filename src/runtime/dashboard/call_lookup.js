@@ -63,6 +63,8 @@ async function describeCall(callId) {
     const problems = error.status === 404 ? [] :
       [createElement("p", {class: "bad"}, `Whether ${callId} is live now is unknown: ${error.message}`)];
     if (records.length > 0) return [...problems, ...records.reverse().flatMap(describeRecord)];
+    // An ID may contain spaces, so those of a pasted one are removed only if it is not found with them.
+    if (![callId, ""].includes(callId.trim())) return describeCall(callId.trim());
     if (error.status !== 404) throw error;
     return [createParagraph(`${callId} is not a live call, and this control node has no record of it. ` +
       "A record is written within 15 s of a call's deletion. `wovenline call` searches all nodes and exported files.")];

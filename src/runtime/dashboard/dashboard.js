@@ -65,6 +65,15 @@ function getRegionState(region) {
   return countReady(region.relays) < region.relays.length ? "lossy" : "good";
 }
 
+function drawProblems() {
+  fillList(findElement("problems"), model.problems.slice(0, MAX_PROBLEM_COUNT));
+  const furtherProblems = model.problems.slice(MAX_PROBLEM_COUNT);
+  const details = findElement("further-problems");
+  details.hidden = furtherProblems.length === 0;
+  details.firstElementChild.textContent = `${formatCount(furtherProblems.length)} more`;
+  fillList(details.lastElementChild, details.open ? furtherProblems : []);
+}
+
 function drawTiles() {
   const relays = [...model.relaysById.values()];
   const createTile = (label, value, state, ...rest) =>
@@ -187,7 +196,7 @@ function drawPage() {
         ...model.regions.map(({name}) => new Option(name, name, false, name === selectedRegion)));
   }
   findElement("mesh").classList.toggle("large", model.regions.length > MAX_SMALL_REGION_COUNT);
-  fillList(findElement("problems"), model.problems, MAX_PROBLEM_COUNT);
+  drawProblems();
   drawTiles();
   drawMap();
   drawMatrix();
@@ -241,6 +250,7 @@ findElement("call-form").addEventListener("submit", (event) => {
   event.preventDefault();
   lookUpCall(findElement("call-id").value);
 });
+findElement("further-problems").addEventListener("toggle", drawProblems);
 findElement("region-filter").addEventListener("change", drawPage);
 findElement("matrix-metric").addEventListener("change", drawPage);
 watchToken(pollMesh);

@@ -52,6 +52,8 @@ constexpr std::array<DashboardFile, 7> kFiles{{
 }  // namespace
 
 std::optional<HttpResponse> find_dashboard_file(std::string_view path) {
+  if (path == "/")
+    return HttpResponse{.status = 302, .content_type = "text/plain", .headers = {{"Location", "/dashboard"}}};
   for (const DashboardFile& file : kFiles) {
     if (file.path != path) continue;
     return HttpResponse{

@@ -29,8 +29,7 @@ export function fillTable(table, headings, items, describeItem, maxRowCount = MA
   return table;
 }
 
-export function fillList(list, sentences, maxRowCount = Infinity) {
-  const lines = [...sentences.slice(0, maxRowCount), describeHiddenRows(sentences, maxRowCount)];
-  list.replaceChildren(...lines.filter(Boolean).map((line) => createElement("li", {}, line)));
+export function fillList(list, sentences) {
+  list.replaceChildren(...sentences.map((sentence) => createElement("li", {}, sentence)));
   return list;
 }

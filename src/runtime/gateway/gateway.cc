@@ -58,8 +58,9 @@ class Gateway {
  public:
   explicit Gateway(const GatewayConfig& config) : config_(config), bundle_(config.audio_payload_types) {
     // The SDK reports every failure to bind as an error of the system.
-    if (std::optional<UdpSocket> probe; !config.bind_ip.empty()) {
-      if (const std::optional<IpAddress> ip = IpAddress::parse_text(config.bind_ip)) bind_socket(probe, {*ip});
+    for (const std::string& bind_ip : {config.bind_ip, config.metered_bind_ip}) {
+      std::optional<UdpSocket> probe;
+      if (const std::optional<IpAddress> ip = IpAddress::parse_text(bind_ip)) bind_socket(probe, {*ip});
     }
     if (config.webrtc_address) open_input_socket(kWebRtcSocketIndex, *config.webrtc_address);
     for (size_t index = 0; index < kLayerCount; ++index) {
@@ -78,6 +79,7 @@ class Gateway {
                               .on_packet = [this](const wovenline_packet& packet) { forward_from_call(packet); },
                               .on_event = log_event,
                               .read_utc = config.uses_system_clock ? read_system_utc : nullptr});
+    if (!config.metered_bind_ip.empty()) call_->add_network(config.metered_bind_ip, true);
     poller_.add_fd(call_->get_fd(), kCallToken);
     poller_.add_fd(signals_.get_fd(), kSignalToken);
   }

@@ -27,6 +27,8 @@ struct GatewayConfig {
   PayloadTypeSet audio_payload_types;
   // Gives the call the wall clock with the kernel's error bound, while the kernel is synchronized.
   bool uses_system_clock = false;
+  // The local address of a second, metered network; empty for none.
+  std::string metered_bind_ip;
 };
 
 // Parses IP:PORT. Throws InputError, naming option_text.

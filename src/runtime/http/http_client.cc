@@ -5,7 +5,9 @@
 #include <deque>
 #include <future>
 #include <map>
+#include <sstream>
 
+#include "common/limit_counter.h"
 #include "net/poller.h"
 #include "runtime/http/host_connector.h"
 #include "runtime/http/http_connection.h"
@@ -17,6 +19,8 @@ using Clock = HttpConnection::Clock;
 
 // Half the server's default, so that a request does not race with the server's closing of an idle connection.
 constexpr Duration kIdleTimeout = 30s;
+
+const LimitCounter kQueueLimit("outgoing_requests", "requests to another node fail, such as forwarded load reports");
 
 struct PendingRequest {
   HttpRequest request;
@@ -37,6 +41,7 @@ class ClientConnection;
 struct ConnectionPool {
   asio::io_context& context;
   const HttpClientConfig& config;
+  std::string base_url;
   HttpUrl url;
   asio::ssl::context* tls_context = nullptr;
   HostConnector connector;
@@ -95,7 +100,16 @@ class ClientConnection final : public HttpConnection {
     });
   }
 
+  std::vector<std::string> list_server_urls() const {
+    // If the server has already reset the connection, the first write fails too.
+    ErrorCode ignored_error;
+    std::ostringstream address_url;
+    address_url << "http://" << socket.remote_endpoint(ignored_error);
+    return {pool_.base_url.substr(0, pool_.base_url.find_last_not_of('/') + 1), address_url.str()};
+  }
+
   void start_tls() {
+    if (!tls_stream && pool_.config.create_challenge) challenge_ = pool_.config.create_challenge(list_server_urls());
     if (!tls_stream) return write_request();
     SSL* session = tls_stream->native_handle();
     const char* host = pool_.url.host.c_str();
@@ -107,7 +121,7 @@ class ClientConnection final : public HttpConnection {
   }
 
   void write_request() {
-    HttpRequest& request = pending_->request;
+    HttpRequest request = challenge_ ? HttpRequest{.target = challenge_->target} : std::move(pending_->request);
     const bool is_ipv6 = pool_.url.host.find(':') != std::string::npos;
     message_ = {};
     message_.method_string(request.method);
@@ -117,7 +131,7 @@ class ClientConnection final : public HttpConnection {
     for (const auto& [name, value] : request.headers) message_.set(name, value);
     message_.body() = std::move(request.body);
     message_.prepare_payload();
-    may_have_been_sent_ = true;
+    may_have_been_sent_ = !challenge_;
     use_stream(
         [this](auto& stream) { http::async_write(stream, message_, continue_with(&ClientConnection::read_header)); });
   }
@@ -138,7 +152,13 @@ class ClientConnection final : public HttpConnection {
     });
   }
 
+  void verify_server() {
+    std::string error = std::exchange(challenge_, std::nullopt)->find_error(parser_->get().body());
+    error.empty() ? write_request() : fail_request(std::move(error), true);
+  }
+
   void deliver_response() {
+    if (challenge_) return verify_server();
     auto& message = parser_->get();
     HttpResponse response{static_cast<int>(message.result_int()), std::string(message[http::field::content_type]),
                           std::move(message.body())};
@@ -153,9 +173,9 @@ class ClientConnection final : public HttpConnection {
     pool_.dispatch_requests();
   }
 
-  void fail_request(std::string error) {
+  void fail_request(std::string error, bool has_failed_challenge = false) {
     remove_connection();
-    if (pending_) pending_->finish_request({std::nullopt, std::move(error), may_have_been_sent_});
+    if (pending_) pending_->finish_request({std::nullopt, std::move(error), may_have_been_sent_, has_failed_challenge});
     pool_.dispatch_requests();
   }
 
@@ -169,6 +189,8 @@ class ClientConnection final : public HttpConnection {
 
   ConnectionPool& pool_;
   std::shared_ptr<PendingRequest> pending_;
+  // Set until the server has answered it.
+  std::optional<ServerChallenge> challenge_;
   bool may_have_been_sent_ = false;
   http::request<http::string_body> message_;
   std::optional<http::response_parser<http::string_body>> parser_;
@@ -176,6 +198,7 @@ class ClientConnection final : public HttpConnection {
 
 void ConnectionPool::add_request(const std::shared_ptr<PendingRequest>& pending) {
   if (waiting_requests.size() > config.max_waiting_requests_per_origin) {
+    kQueueLimit.record_overflow();
     return pending->finish_request({.error = "too many requests are waiting for a connection"});
   }
   waiting_requests.push_back(pending);
@@ -233,6 +256,7 @@ class HttpClient::Implementation {
         pool = pools_
                    .emplace(base_url, ConnectionPool{thread_->get_context(),
                                                      config_,
+                                                     base_url,
                                                      *url,
                                                      tls_context,
                                                      {thread_, url->host, url->port, config_.bind_ip}})

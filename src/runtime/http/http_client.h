@@ -24,6 +24,16 @@ struct HttpUrl {
   bool is_loopback() const;
 };
 
+// A GET with which a client authenticates a server that has no TLS.
+struct ServerChallenge {
+  std::string target;
+  // Returns why the response's body is no proof, or an empty string.
+  std::function<std::string(std::string_view body)> find_error;
+};
+
+// urls are the base URL without a trailing slash, and the URL of the connection's remote address.
+using ChallengeFactory = std::function<ServerChallenge(const std::vector<std::string>& urls)>;
+
 struct HttpClientConfig {
   // For https URLs. The server's certificate must match the URL's host.
   TlsFiles tls;
@@ -33,6 +43,8 @@ struct HttpClientConfig {
   size_t max_connections_per_origin = 64;
   size_t max_waiting_requests_per_origin = 65536;
   size_t max_body_size = 64 << 20;
+  // If set, a connection to an http URL carries no request until its server has passed the challenge.
+  ChallengeFactory create_challenge;
 };
 
 struct HttpResult {
@@ -41,6 +53,7 @@ struct HttpResult {
   std::string error;
   // False only if the server cannot have seen the request.
   bool may_have_been_sent = false;
+  bool has_failed_challenge = false;
 
   bool has_status(int status) const { return response && response->status == status; }
 };

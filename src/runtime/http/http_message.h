@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "common/address.h"
+
 namespace wovenline {
 
 using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
@@ -21,6 +23,8 @@ struct HttpRequest {
   std::string target = "/";
   HttpHeaders headers;
   std::string body;
+  // The client's address, which HttpServer sets.
+  IpAddress source_ip;
 
   // Still percent-encoded.
   std::string_view get_path() const { return std::string_view(target).substr(0, target.find('?')); }

@@ -15,7 +15,6 @@ constexpr size_t kMaxConnectionCount = 192;
 constexpr size_t kMaxUnauthenticatedCount = 32;
 // For a connection without ProxyAccess::kUnrestricted. The others have the server's timeouts.
 constexpr Duration kUnauthenticatedTimeout = 30s;
-constexpr Duration kDecisionInterval = 20ms;
 constexpr size_t kCopyBufferSize = 128 << 10;
 constexpr std::string_view kRefusal = "HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
 
@@ -37,36 +36,43 @@ class ProxyConnection final : public HttpConnection {
   void read_header() {
     set_socket_option(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, 1);
     set_deadline(access_deadline_);
-    parser_.body_limit(UINT64_MAX);
-    read_bounded_header(parser_, [this, self = shared_from_this()](const ErrorCode& error) {
+    parser_.emplace().body_limit(UINT64_MAX);
+    read_bounded_header(*parser_, [this, self = shared_from_this()](const ErrorCode& error) {
       error || is_closed ? close_sockets() : check_header();
     });
   }
 
  private:
   void check_header() try {
-    const auto& message = parser_.get();
+    const auto& message = parser_->get();
     HttpRequest request{std::string(message.method_string()), std::string(message.target())};
     for (const auto& field : message) request.headers.emplace_back(field.name_string(), field.value());
-    const ProxyAccess access = proxy_.config.check_header(request);
+    const ProxyAccess access = proxy_.config.check_header(request, socket.native_handle());
     if (access == ProxyAccess::kUnrestricted) return forward_connection();
     if (access == ProxyAccess::kRefused) {
       return asio::async_write(socket, asio::buffer(kRefusal),
                                [this, self = shared_from_this()](const ErrorCode&, size_t) { close_sockets(); });
     }
     proxy_.connections.set_phase(table_handle_, HttpConnectionPhase::kUnauthenticated);
-    if (access == ProxyAccess::kUndecided) return set_timeout(kDecisionInterval);
-    set_deadline(access_deadline_);
+    if (access == ProxyAccess::kOwnResponse) return send_own_response(proxy_.config.build_own_body(request));
     send_request("GET " + request.target + " HTTP/1.0\r\n\r\n", access);
   } catch (const std::exception&) {
     close_sockets();
+  }
+
+  void send_own_response(const std::string& body) {
+    response_buffer_ = "HTTP/1.1 200 OK\r\nContent-Length: " + std::to_string(body.size()) + "\r\n\r\n" + body;
+    asio::async_write(socket, asio::buffer(response_buffer_),
+                      [this, self = shared_from_this()](const ErrorCode& error, size_t) {
+                        error || is_closed ? close_sockets() : read_header();
+                      });
   }
 
   void forward_connection() {
     proxy_.connections.set_phase(table_handle_, HttpConnectionPhase::kIdle);
     set_deadline(Clock::time_point::max());
     std::ostringstream bytes;
-    bytes << parser_.get().base()
+    bytes << parser_->get().base()
           << std::string_view(static_cast<const char*>(read_buffer.data().data()), read_buffer.size());
     send_request(bytes.str(), ProxyAccess::kUnrestricted);
   }
@@ -94,7 +100,7 @@ class ProxyConnection final : public HttpConnection {
     });
   }
 
-  void handle_timeout() override { Clock::now() < access_deadline_ ? check_header() : close_sockets(); }
+  void handle_timeout() override { close_sockets(); }
 
   void close_sockets() {
     ErrorCode ignored_error;
@@ -106,7 +112,7 @@ class ProxyConnection final : public HttpConnection {
   asio::local::stream_protocol::socket server_socket_;
   const HttpConnectionTable::Handle table_handle_;
   const Clock::time_point access_deadline_ = Clock::now() + kUnauthenticatedTimeout;
-  http::request_parser<http::empty_body> parser_;
+  std::optional<http::request_parser<http::empty_body>> parser_;
   std::string request_buffer_;
   std::string response_buffer_;
 };

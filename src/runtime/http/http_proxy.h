@@ -13,19 +13,20 @@ namespace wovenline {
 enum class ProxyAccess : uint8_t {
   // The client gets status 401.
   kRefused,
-  // check_header is called again shortly.
-  kUndecided,
+  // The proxy responds with the result of build_own_body, and then checks the client's next request.
+  kOwnResponse,
   // The server gets a GET of the request's target, and no other byte of the client.
   kSingleGet,
   // All bytes pass, in both directions.
   kUnrestricted,
 };
 
-// Both functions run on the proxy's thread. If one throws, the connection is closed.
+// The functions run on the proxy's thread. If one throws, the connection is closed.
 struct HttpProxyConfig {
   // A wildcard listens on both IP families.
   SocketAddress address;
-  std::function<ProxyAccess(const HttpRequest&)> check_header;
+  std::function<ProxyAccess(const HttpRequest&, int client_fd)> check_header;
+  std::function<std::string(const HttpRequest&)> build_own_body;
   std::function<FileDescriptor()> connect_to_server;
 };
 

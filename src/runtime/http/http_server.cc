@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "common/input_error.h"
+#include "common/limit_counter.h"
 #include "net/socket_calls.h"
 #include "runtime/http/connection_table.h"
 #include "runtime/http/http_connection.h"
@@ -17,6 +18,10 @@ namespace {
 constexpr Duration kLingerTimeout = 2s;
 // A body up to this size is bounded by the connection limit, so that large ones cannot crowd out ordinary requests.
 constexpr size_t kMaxUnreservedBodySize = 16 << 10;
+
+const LimitCounter kConnectionLimit("http_connections",
+                                    "new connections are closed, because all others await a response");
+const LimitCounter kBodyLimit("http_body_bytes", "large requests and responses get 503");
 
 // A quarter of the file descriptors is left for the process's files and outgoing connections.
 size_t compute_connection_limit(const HttpServerConfig& config) {
@@ -47,7 +52,8 @@ class ServerConnection final : public HttpConnection {
         if (const auto locked = connection.lock()) static_cast<ServerConnection&>(*locked).close_connection();
       });
     });
-    if (table_handle_) thread.post_task([connection = share_as<ServerConnection>()] { connection->wait_for_input(); });
+    if (!table_handle_) return kConnectionLimit.record_overflow();
+    thread.post_task([connection = share_as<ServerConnection>()] { connection->wait_for_input(); });
   }
 
  private:
@@ -67,6 +73,10 @@ class ServerConnection final : public HttpConnection {
 
   void wait_for_input() {
     set_socket_option(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, 1);
+    // If the client has already reset the connection, the first read fails too.
+    ErrorCode ignored_error;
+    source_ip_ =
+        IpAddress::parse_text(socket.remote_endpoint(ignored_error).address().to_string()).value_or(IpAddress());
     set_timeout(server_.config.io_timeout);
     socket.async_wait(TcpSocket::wait_read, continue_with(&ServerConnection::start_session));
   }
@@ -94,6 +104,7 @@ class ServerConnection final : public HttpConnection {
   void check_header() {
     const auto& message = parser_->get();
     request_ = {std::string(message.method_string()), std::string(message.target())};
+    request_.source_ip = source_ip_;
     for (const auto& field : message) request_.headers.emplace_back(field.name_string(), field.value());
     const HttpServerConfig& config = server_.config;
     HeaderDecision decision =
@@ -117,7 +128,10 @@ class ServerConnection final : public HttpConnection {
   bool reserve_body(size_t body_size) {
     if (body_size <= kMaxUnreservedBodySize) return true;
     reserved_body_size_ = body_size;
-    if ((server_.reserved_body_size += body_size) > server_.config.max_total_body_size) release_body_reservation();
+    if ((server_.reserved_body_size += body_size) > server_.config.max_total_body_size) {
+      kBodyLimit.record_overflow();
+      release_body_reservation();
+    }
     return reserved_body_size_ > 0;
   }
 
@@ -241,6 +255,7 @@ class ServerConnection final : public HttpConnection {
   std::weak_ptr<IoThread> thread_;
   std::optional<HttpConnectionTable::Handle> table_handle_;
   std::optional<http::request_parser<http::string_body>> parser_;
+  IpAddress source_ip_;
   HttpRequest request_;
   size_t max_body_size_ = 0;
   size_t reserved_body_size_ = 0;

@@ -56,15 +56,15 @@ void add_caller_findings(const json& caller, const json& participants, std::set<
     findings.insert(fmt::format("The downlink of {} loses {}% before repair.", name,
                                 format_cell(caller.at("downlink_loss_percent"))));
   }
-  if (caller.at("policed_packets") > 0)
-    findings.insert(name + " has sent more than its ticket allows, and the excess was dropped.");
+  if (caller.value("exceeds_ticket", false))
+    findings.insert(name + " sends more than its ticket allows, and the excess is dropped.");
   if (caller.at("degraded"))
     findings.insert(fmt::format("{} is degraded, with the reason {}.", name, format_cell(caller.at("reason"))));
 }
 
 }  // namespace
 
-json list_call_findings(const json& call, const json& unobserved_relays) try {
+json list_call_findings(const json& call, const json& unobserved_relays, size_t pending_answer_count) try {
   std::set<std::string> findings;
   for (const json& route : call.at("routes")) {
     for (const json& link : route.at("links")) add_link_findings(link, call.at("participants"), findings);
@@ -75,7 +75,12 @@ json list_call_findings(const json& call, const json& unobserved_relays) try {
     ++primary_count;
     add_caller_findings(caller, call.at("participants"), findings);
   }
-  if (primary_count < 2) {
+  if (primary_count < 2 && pending_answer_count > 0) {
+    findings.insert(
+        fmt::format("The state of {} of the 2 callers is unknown, because {} relays have not answered yet. Repeat the "
+                    "request in a second.",
+                    2 - primary_count, pending_answer_count));
+  } else if (primary_count < 2) {
     findings.insert(
         unobserved_relays.empty()
             ? fmt::format("{} of the 2 callers are attached to a relay.", primary_count)

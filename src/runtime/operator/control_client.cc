@@ -1,5 +1,6 @@
 #include "runtime/operator/control_client.h"
 
+#include "runtime/http/server_proof.h"
 #include "runtime/support/files.h"
 #include "runtime/support/toml_table.h"
 
@@ -60,12 +61,15 @@ OperatorConfig load_lab_operator_config(const std::filesystem::path& state_direc
 }
 
 ControlClient::ControlClient(OperatorConfig config)
-    : config_(std::move(config)), client_({.tls = {.ca_file = config_.ca_file}}) {}
+    : config_(std::move(config)),
+      client_(
+          {.tls = {.ca_file = config_.ca_file}, .create_challenge = make_api_challenge_factory(config_.api_token)}) {}
 
-HttpResult ControlClient::fetch_response(const std::string& url, const std::string& target, Duration timeout) {
+HttpResult ControlClient::fetch_response(const std::string& url, HttpRequest request, Duration timeout) {
   const auto promise = std::make_shared<std::promise<HttpResult>>();
   std::future<HttpResult> result = promise->get_future();
-  client_.send_request(url, {.target = target, .headers = {{"Authorization", "Bearer " + config_.api_token}}}, timeout,
+  request.headers.emplace_back("Authorization", "Bearer " + config_.api_token);
+  client_.send_request(url, std::move(request), timeout,
                        [promise](HttpResult value) { promise->set_value(std::move(value)); });
   while (timeout > kRequestTimeout && result.wait_for(kRequestTimeout) == std::future_status::timeout) {
     HttpResult health = client_.fetch_response(url, {.target = "/healthz"}, 3 * kRequestTimeout);
@@ -75,10 +79,19 @@ HttpResult ControlClient::fetch_response(const std::string& url, const std::stri
 }
 
 json ControlClient::fetch_json(const std::string& target, const std::function<size_t(const json&)>& score_reply) {
+  return send_request({.target = target}, score_reply);
+}
+
+json ControlClient::send_patch(const std::string& target, const json& body) {
+  return send_request(
+      {.method = "PATCH", .target = target, .body = body.dump(-1, ' ', false, json::error_handler_t::replace)}, {});
+}
+
+json ControlClient::send_request(const HttpRequest& request, const std::function<size_t(const json&)>& score_reply) {
   std::map<size_t, json> replies_by_score;
   std::vector<HttpResult> failures;
   for (const std::string& url : config_.control_urls) {
-    const HttpResult result = fetch_response(url, target, kRequestTimeout);
+    const HttpResult result = fetch_response(url, request, kRequestTimeout);
     if (json body = parse_body(result); result.has_status(200) && body.is_object()) {
       const size_t score = score_reply ? score_reply(body) : kBestScore;
       if (score == kBestScore) return body;
@@ -100,9 +113,10 @@ void ControlClient::throw_node_failures(const std::vector<HttpResult>& results) 
     const HttpResult& result = results[index];
     const std::string& url = config_.control_urls[index];
     throw_if_request_invalid(result);
-    const bool is_refused = result.has_status(401);
-    const std::string line = url + (is_refused ? " refuses the API token in " + config_.token_file.string()
-                                               : ": " + describe_failure(result));
+    const bool is_refused = result.has_status(401) || result.has_failed_challenge;
+    std::string line = url + (result.has_status(401) ? " refuses the API token in " + config_.token_file.string()
+                                                     : ": " + describe_failure(result));
+    if (result.has_failed_challenge) line += "; the token in " + config_.token_file.string() + " was not sent";
     if (is_refused && refusal.empty()) refusal = line;
     if (!is_refused && result.response) has_other_response = true;
     failures += "\n  " + line;
@@ -115,7 +129,8 @@ std::vector<std::future<HttpResult>> ControlClient::request_from_all(const std::
   std::vector<std::future<HttpResult>> results;
   results.reserve(config_.control_urls.size());
   for (const std::string& url : config_.control_urls)
-    results.push_back(std::async(std::launch::async, &ControlClient::fetch_response, this, url, target, timeout));
+    results.push_back(std::async(std::launch::async, &ControlClient::fetch_response, this, url,
+                                 HttpRequest{.target = target}, timeout));
   return results;
 }
 

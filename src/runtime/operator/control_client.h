@@ -37,14 +37,18 @@ class ControlClient {
   // if every node that responds returns it.
   nlohmann::json fetch_json(const std::string& target,
                             const std::function<size_t(const nlohmann::json&)>& score_reply = {});
+  // Tries each node in turn, so body must be idempotent. Throws as fetch_json does.
+  nlohmann::json send_patch(const std::string& target, const nlohmann::json& body);
   // Asks all nodes at once, and returns the replies of those that answer. Throws as fetch_json does.
   std::vector<nlohmann::json> fetch_all_json(const std::string& target, Duration timeout);
   // The /v1/status of each node with its "url"; for a node that does not answer, "state" is "unreachable".
   nlohmann::json fetch_node_statuses();
 
  private:
+  nlohmann::json send_request(const HttpRequest& request,
+                              const std::function<size_t(const nlohmann::json&)>& score_reply);
   // Gives up before timeout if the node stops answering health checks.
-  HttpResult fetch_response(const std::string& url, const std::string& target, Duration timeout);
+  HttpResult fetch_response(const std::string& url, HttpRequest request, Duration timeout);
   // In the order of control_urls.
   std::vector<std::future<HttpResult>> request_from_all(const std::string& target, Duration timeout);
   // results has the failure of each node, in the order of control_urls.

@@ -23,17 +23,22 @@ std::vector<IpAddress> read_ips(const TomlTable& table, std::string_view key) {
   return ips;
 }
 
-HostEntry read_host(const TomlTable& table, size_t max_ip_count) {
-  HostEntry host{
-      .name = table.get_string("name"), .ips = read_ips(table, "ip"), .listen_ips = read_ips(table, "listen_ip")};
+std::string read_host_name(const TomlTable& table) {
+  std::string name = table.get_string("name");
   const auto is_allowed = [](char letter) {
     return absl::ascii_isalnum(letter) || letter == '-' || letter == '.' || letter == '_';
   };
-  if (host.name.empty() || host.name.size() > kMaxNameSize || !absl::ascii_isalnum(host.name[0]) ||
-      !std::all_of(host.name.begin(), host.name.end(), is_allowed)) {
+  if (name.empty() || name.size() > kMaxNameSize || !absl::ascii_isalnum(name[0]) ||
+      !std::ranges::all_of(name, is_allowed)) {
     table.reject_value("name",
                        "must have 1 to 64 letters, digits or characters of \"-._\", and start with a letter or digit");
   }
+  return name;
+}
+
+HostEntry read_host(const TomlTable& table, size_t max_ip_count) {
+  HostEntry host{
+      .name = read_host_name(table), .ips = read_ips(table, "ip"), .listen_ips = read_ips(table, "listen_ip")};
   if (host.ips.empty() || host.ips.size() > max_ip_count ||
       (host.ips.size() == 2 && host.ips[0].is_ipv4() == host.ips[1].is_ipv4())) {
     table.reject_value("ip",
@@ -50,14 +55,21 @@ HostEntry read_host(const TomlTable& table, size_t max_ip_count) {
   return host;
 }
 
+HostEntry read_control_host(const TomlTable& table) {
+  HostEntry host = read_host(table, 1);
+  host.source_ips = read_ips(table, "source_ips");
+  if (std::ranges::any_of(host.source_ips, &IpAddress::is_unspecified))
+    table.reject_value("source_ips", "must list the addresses that other nodes see, not a wildcard");
+  return host;
+}
+
 std::string normalize_region(std::string region) {
   while (!region.empty() && (absl::ascii_ispunct(region.back()) || absl::ascii_isspace(region.back())))
     region.pop_back();
   return absl::AsciiStrToLower(region);
 }
 
-HostEntry read_relay_host(const TomlTable& table) {
-  HostEntry host = read_host(table, 2);
+HostEntry add_relay_settings(const TomlTable& table, HostEntry host) {
   host.region = table.get_string("region");
   if (host.region.empty() || host.region.size() > kMaxNameSize) table.reject_value("region", "must have 1 to 64 bytes");
   host.port = table.get_integer("port", 1, UINT16_MAX, kDefaultRelayPort);
@@ -86,10 +98,14 @@ HostList load_host_list(const std::filesystem::path& path) {
     }
     list.push_back(host);
   };
-  for (const TomlTable& table : root.get_tables("relays")) add_host(table, read_relay_host(table), hosts.relays);
-  for (const TomlTable& table : root.get_tables("controls")) add_host(table, read_host(table, 1), hosts.controls);
+  for (const TomlTable& table : root.get_tables("relays"))
+    add_host(table, add_relay_settings(table, read_host(table, 2)), hosts.relays);
+  for (const TomlTable& table : root.get_tables("relay_groups"))
+    add_host(table, add_relay_settings(table, {read_host_name(table)}), hosts.relay_groups);
+  for (const TomlTable& table : root.get_tables("controls")) add_host(table, read_control_host(table), hosts.controls);
   root.reject_unknown_keys();
-  if (hosts.relays.empty()) root.reject_value("relays", "must list at least one relay");
+  if (hosts.relays.empty() && hosts.relay_groups.empty())
+    root.reject_value("relays", "must list at least one relay, unless there are [[relay_groups]]");
   if (const size_t count = hosts.controls.size(); count != 1 && count != 3 && count != 5) {
     root.reject_value("controls", "must list 3 or 5 control nodes, or 1 for a trial");
   }

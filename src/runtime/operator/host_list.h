@@ -17,6 +17,8 @@ struct HostEntry {
   std::vector<IpAddress> ips;
   // The local address for each of ips; they differ behind NAT.
   std::vector<IpAddress> listen_ips;
+  // For a control node only: further addresses that its connections come from, which its certificate must name.
+  std::vector<IpAddress> source_ips;
   // The rest is for relays only.
   std::string region;
   uint16_t port = 0;
@@ -27,6 +29,8 @@ struct HostEntry {
 struct HostList {
   std::vector<HostEntry> relays;
   std::vector<HostEntry> controls;
+  // Each stands for any number of relays with one configuration, and has no addresses.
+  std::vector<HostEntry> relay_groups;
 };
 
 // Throws InputError, naming the file, line and key.

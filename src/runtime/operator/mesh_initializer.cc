@@ -69,6 +69,12 @@ toml::table remove_listed_settings(toml::table config) {
   return config;
 }
 
+bool has_certificate_for_ips(const fs::path& node_directory, const std::vector<IpAddress>& ips) {
+  const fs::path path = node_directory / "control.pem";
+  return fs::exists(path) &&
+         std::ranges::all_of(ips, [&](const IpAddress& ip) { return is_certificate_for_host(path, ip.to_string()); });
+}
+
 class MeshInitializer {
  public:
   MeshInitializer(const HostList& hosts, fs::path root, std::ostream& output)
@@ -86,7 +92,9 @@ class MeshInitializer {
         root_ / "operator.toml",
         toml::table{{"control_urls", list_control_urls()}, {"api_token_file", "api.token"}, {"ca_file", "ca.pem"}});
     for (const HostEntry& host : hosts_.controls) write_control_files(host);
-    for (size_t index = 0; index < members.size(); ++index) write_relay_files(hosts_.relays[index], members[index]);
+    for (size_t index = 0; index < members.size(); ++index)
+      write_listed_relay_files(hosts_.relays[index], members[index]);
+    for (const HostEntry& group : hosts_.relay_groups) write_relay_group_files(group);
   }
 
  private:
@@ -178,31 +186,41 @@ class MeshInitializer {
     write_toml_file(record_path, generated);
   }
 
-  void write_relay_files(const HostEntry& host, const RelayContact& contact) {
-    const fs::path directory = make_node_directory(host);
-    copy_shared_file("members.toml", directory, kPublicFile);
+  void write_listed_relay_files(const HostEntry& host, const RelayContact& contact) {
+    copy_shared_file("members.toml", make_node_directory(host), kPublicFile);
     toml::table config = make_identity_table(contact);
     config.insert("listen", make_address_array(add_port(host.listen_ips, host.port)));
     config.insert("advertise", make_address_array(contact.addresses));
     config.insert("admin_listen", format_private_address(host, kRelayAdminPort));
-    config.insert("key_file", "mesh.keys");
     config.insert("members_file", "members.toml");
+    write_relay_config(host, std::move(config));
+  }
+
+  void write_relay_group_files(const HostEntry& group) {
+    make_node_directory(group);
+    const std::string port = std::to_string(group.port);
+    write_relay_config(group, toml::table{{"region", group.region},
+                                          {"listen", toml::array{"0.0.0.0:" + port}},
+                                          {"advertise", toml::array{"${WOVENLINE_IP}:" + port}},
+                                          {"admin_listen", "127.0.0.1:" + std::to_string(kRelayAdminPort)}});
+  }
+
+  void write_relay_config(const HostEntry& host, toml::table config) {
+    config.insert("key_file", "mesh.keys");
     config.insert("control_urls", list_control_urls());
     config.insert("control_ca_file", "ca.pem");
     config.insert("workers", host.worker_count);
     if (host.capacity_callers) config.insert("capacity_callers", *host.capacity_callers);
-    update_config(host, directory / "relay.toml", config);
+    update_config(host, root_ / "nodes" / host.name / "relay.toml", config);
   }
 
   void write_control_certificate(const HostEntry& host, const fs::path& directory) const {
-    // etcd compares a peer's source address with its certificate, and loopback connections come from 127.0.0.1.
+    // A command on the node's own host may dial its local address.
     std::vector<IpAddress> ips{host.ips[0]};
     if (host.ips[0].is_loopback()) ips.push_back(IpAddress::from_ipv4(0x7f000001));
     if (host.listen_ips != host.ips && !host.listen_ips[0].is_unspecified()) ips.push_back(host.listen_ips[0]);
-    const auto is_named = [&](const IpAddress& ip) {
-      return is_certificate_for_host(directory / "control.pem", ip.to_string());
-    };
-    if (fs::exists(directory / "control.pem") && std::ranges::all_of(ips, is_named)) return;
+    ips.insert(ips.end(), host.source_ips.begin(), host.source_ips.end());
+    if (has_certificate_for_ips(directory, ips)) return;
     const CertifiedKey issued =
         issue_certificate({read_file(root_ / "ca.pem"), read_file(root_ / "ca.key")}, host.name, ips);
     write_file_atomically(directory / "control.key", issued.private_key, kSecretFile);
@@ -234,6 +252,11 @@ class MeshInitializer {
             {"nodes", std::move(nodes)}},
         [&] { write_control_certificate(host, directory); });
     if (!fs::exists(directory / "control.pem")) write_control_certificate(host, directory);
+    // A change of source_ips changes no key of control.toml.
+    if (has_certificate_for_ips(directory, host.source_ips)) return;
+    write_control_certificate(host, directory);
+    output_ << "changed " << (directory / "control.pem").string()
+            << " (source_ips); install the directory and restart the node\n";
   }
 
   const HostList& hosts_;

@@ -14,6 +14,9 @@ constexpr int64_t kDaySeconds = 86'400;
 // The same as in packaging/examples/alerts.yml.
 constexpr int64_t kCertificateWarningDays = 30;
 constexpr size_t kMaxListedNames = 8;
+// From here on, the dashboard draws a link as bad.
+constexpr double kHeavyLossPercent = 10;
+constexpr double kHeavyIdleLossPercent = 25;
 
 std::vector<json> list_running_nodes(const json& mesh) {
   std::vector<json> nodes;
@@ -60,6 +63,18 @@ void add_certificate_problems(const json& mesh, Problems& problems) {
   for (const json& group : group_nodes(nodes, {"expiry"})) {
     problems.push_back(fmt::format("The TLS certificate or authority of {} {}.", format_cell(group["names"]),
                                    format_cell(group["expiry"])));
+  }
+}
+
+void add_limit_problems(const json& mesh, Problems& problems) {
+  std::vector<json> overflows;
+  for (const json& node : list_running_nodes(mesh)) {
+    for (const json& limit : node.value("reached_limits", json::array()))
+      overflows.push_back({{"name", node.at("name")}, {"limit", limit.at("name")}, {"effect", limit.at("effect")}});
+  }
+  for (const json& group : group_nodes(overflows, {"limit", "effect"})) {
+    problems.push_back(fmt::format("The limit {} was reached on {}: {}.", format_cell(group["limit"]),
+                                   format_cell(group["names"]), format_cell(group["effect"])));
   }
 }
 
@@ -112,12 +127,27 @@ void add_control_node_problems(const json& node, Problems& problems) {
                     "for each former node.",
                     node["voter_count"].dump(), node["node_count"].dump()));
   }
+  if (const json problem = node.value("call_record_problem", json()); !problem.is_null())
+    problems.push_back(fmt::format("{} cannot write its call records: {}", subject, format_cell(problem)));
   if (node.value("is_storage_full", false)) problems.push_back(subject + " has a nearly full disk or etcd quota.");
   if (node.value("is_disk_slow", false))
     problems.push_back(
         fmt::format("{} has a slow disk: fsync takes {} ms.", subject, format_cell(node.at("fsync_ms"))));
   if (const int count = node.value("indirect_relay_count", 0); count > 0)
     problems.push_back(fmt::format("{} receives the reports of {} relays only through other nodes.", subject, count));
+}
+
+void add_clock_problem(const json& relay, const std::string& subject, Problems& problems) {
+  const json condition = relay.value("clock", json());
+  if (condition == "contradicted") {
+    problems.push_back(
+        subject + " has a wall clock that its neighbours or its trunks' delays contradict; check 'chronyc tracking'.");
+  } else if (condition == "wrong_rate") {
+    problems.push_back(subject + " has a monotonic clock that runs at a wrong rate; check its host's clock source.");
+  } else if (condition == "imprecise" && relay.at("degraded_callers") > 0) {
+    // A mesh that carries only short calls needs no NTP.
+    problems.push_back(subject + " has no precise clock, which long calls need; run chrony with rtcsync.");
+  }
 }
 
 void add_relay_problems(const json& relay, bool is_view_complete, Problems& problems) {
@@ -130,12 +160,43 @@ void add_relay_problems(const json& relay, bool is_view_complete, Problems& prob
       problems.push_back(subject +
                          " has working trunks, but no control node receives its reports. No abandoned call is released "
                          "meanwhile; check its control_urls.");
-  } else if (state != "ready") {
+  } else if (state != "ready" && state != "down") {
     problems.push_back(fmt::format("{} is {}.", subject, format_cell(state)));
-  } else if (relay.at("degraded_callers") > 0) {
-    problems.push_back(fmt::format("{} has {} degraded callers.", subject, relay.at("degraded_callers").dump()));
   }
-  if (state == "ready" && relay.value("silent_callers", json()) > 0) {
+  if (state == "ready") add_clock_problem(relay, subject, problems);
+}
+
+// Many relays share a sentence, because each one that an autoscaler terminates is down until it expires.
+void add_down_relay_problems(const json& mesh, Problems& problems) {
+  std::vector<json> relays;
+  std::ranges::copy_if(mesh.at("relays").get_ref<const json::array_t&>(), std::back_inserter(relays),
+                       [](const json& relay) { return relay.at("state") == "down"; });
+  if (relays.size() > kMaxListedNames)
+    return problems.push_back(
+        fmt::format("Relays {} are down.", format_cell(group_nodes(relays, {"state"}).at(0).at("names"))));
+  for (const json& relay : relays) problems.push_back(fmt::format("Relay {} is down.", format_cell(relay.at("name"))));
+}
+
+// The worst first. The loss of a link without audio rests on a few datagrams, so it must be higher to count.
+void add_link_problems(const json& mesh, Problems& problems) {
+  std::vector<json> links;
+  for (const json& link : mesh.value("region_links", json::array())) {
+    const double min_loss_percent = link.at("audio_kbit_s") > 0 ? kHeavyLossPercent : kHeavyIdleLossPercent;
+    if (link.at("usable") && link.at("loss_percent") >= min_loss_percent) links.push_back(link);
+  }
+  std::ranges::stable_sort(links, std::greater(), [](const json& link) { return link["loss_percent"].get<double>(); });
+  for (const json& link : links) {
+    problems.push_back(fmt::format("The link from {} to {} loses {}% before repair.", format_cell(link.at("from")),
+                                   format_cell(link.at("to")), format_cell(link.at("loss_percent"))));
+  }
+}
+
+void add_caller_problems(const json& relay, Problems& problems) {
+  if (relay.at("state") != "ready" || relay.value("is_stale", false)) return;
+  const std::string subject = "Relay " + format_cell(relay.at("name"));
+  if (relay.at("degraded_callers") > 0)
+    problems.push_back(fmt::format("{} has {} degraded callers.", subject, relay.at("degraded_callers").dump()));
+  if (relay.value("silent_callers", json()) > 0) {
     problems.push_back(fmt::format("{} has {} silent callers, which are cut off or have moved to another relay.",
                                    subject, relay["silent_callers"].dump()));
   }
@@ -185,11 +246,15 @@ Problems list_mesh_problems(const json& mesh) {
     problems.emplace_back("There is no control leader among the reachable nodes, so they admit no call.");
   const bool is_complete = mesh.value("is_complete", true);
   if (is_complete && mesh.at("relays").empty()) problems.emplace_back("No relay has reported.");
+  add_down_relay_problems(mesh, problems);
   for (const json& relay : mesh.at("relays")) add_relay_problems(relay, is_complete, problems);
   if (is_complete) add_split_mesh_problems(mesh, problems);
+  add_link_problems(mesh, problems);
+  add_limit_problems(mesh, problems);
   add_certificate_problems(mesh, problems);
   add_key_problems(mesh, problems);
   add_key_secret_problems(mesh, problems);
+  for (const json& relay : mesh.at("relays")) add_caller_problems(relay, problems);
   return problems;
 }
 

@@ -9,7 +9,7 @@ namespace wovenline {
 // "node_count", and the first few "names".
 nlohmann::json group_running_nodes(const nlohmann::json& mesh, const std::vector<std::string>& keys);
 
-// mesh is a reply of GET /v1/mesh.
+// mesh is a reply of GET /v1/mesh. Causes come before their effects on callers.
 std::vector<std::string> list_mesh_problems(const nlohmann::json& mesh);
 // The part of those that concerns the reply itself, and so applies to every view of it.
 std::vector<std::string> list_view_problems(const nlohmann::json& mesh);

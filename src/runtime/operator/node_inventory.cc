@@ -38,7 +38,11 @@ std::optional<HttpResponse> find_expiry_error(const NodeInventory& inventory) {
 
 json describe_inventory(const NodeInventory& inventory) {
   const double validity_s = get_certificate_validity_s(inventory);
-  return {{"version", inventory.version.empty() ? json() : json(inventory.version)},
+  json limits = json::array();
+  for (const auto& [name, effect, count] : inventory.reached_limits)
+    limits.push_back({{"name", name}, {"effect", effect}, {"overflow_count", count}});
+  return {{"reached_limits", std::move(limits)},
+          {"version", inventory.version.empty() ? json() : json(inventory.version)},
           {"key_ids", inventory.key_ids.empty() ? json() : json(inventory.key_ids)},
           {"key_fingerprint", inventory.key_fingerprint == 0 ? json() : json(inventory.key_fingerprint)},
           {"certificate_validity_s", std::isinf(validity_s) ? json() : json(std::llround(validity_s))}};

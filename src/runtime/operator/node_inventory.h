@@ -18,8 +18,8 @@ void set_inventory_keys(NodeInventory& inventory, const MeshKeys& keys);
 double get_certificate_validity_s(const NodeInventory& inventory);
 // The response for /readyz if a certificate has expired.
 std::optional<HttpResponse> find_expiry_error(const NodeInventory& inventory);
-// An object with "version", "key_ids", "key_fingerprint" and "certificate_validity_s". All are null for an empty
-// inventory.
+// An object with the array "reached_limits", and with "version", "key_ids", "key_fingerprint" and
+// "certificate_validity_s", which are null for an empty inventory.
 nlohmann::json describe_inventory(const NodeInventory& inventory);
 void add_inventory_metrics(const NodeInventory& inventory, MetricsPage& page);
 

@@ -1,1 +1,1 @@
-wovenline_add_library(relay_process wovenline_relay wovenline_operator)
+wovenline_add_library(relay_process wovenline_turn wovenline_operator)

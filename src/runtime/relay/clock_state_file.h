@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <mutex>
 #include <string>
 
 #include "relay/relay.h"
@@ -16,9 +15,8 @@ class ClockStateFile {
 
   // Empty if the file is missing, damaged or from another monotonic clock.
   ByteVector load_state() const;
-  // Called a few times a second. Requests the state when it is due, and writes the one that has arrived. A failure is
-  // logged once. relay must stop before this object is destroyed.
-  void save_state_if_due(Instant now, Relay& relay);
+  // Called a few times a second. A failure is logged once.
+  void save_state_if_due(Instant now, const Relay& relay);
 
  private:
   void write_state(Bytes state);
@@ -26,8 +24,6 @@ class ClockStateFile {
   const std::filesystem::path path_;
   Instant next_save_time_ = kDistantPast;
   bool has_failed_ = false;
-  std::mutex mutex_;
-  ByteVector pending_state_;
 };
 
 }  // namespace wovenline

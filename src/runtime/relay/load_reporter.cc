@@ -19,12 +19,17 @@ constexpr size_t kMaxLoggedBodySize = 200;
 
 }  // namespace
 
-LoadReporter::LoadReporter(const RelayProcessConfig& config, Relay& relay)
+LoadReporter::LoadReporter(const RelayProcessConfig& config, Relay& relay, IdentityFile* identity_file)
     : relay_(relay),
+      generation_(config.generation),
+      identity_file_(identity_file),
       keys_(config.relay.keys),
       inventory_(read_node_inventory(keys_, config.control_client.tls)),
       log_(config.control_urls.size()),
-      client_(config.control_client) {
+      client_(make_control_client_config(config, [this] {
+        const std::scoped_lock lock(mutex_);
+        return derive_load_report_token(keys_.get_active_key());
+      })) {
   for (const std::string& url : config.control_urls) nodes_.push_back({url});
 }
 
@@ -35,8 +40,10 @@ LoadReporter::~LoadReporter() {
 
 void LoadReporter::send_report() {
   LoadReport report = relay_.build_load_report();
+  report.generation = generation_;
   report.call_descriptions = take_descriptions();
   const std::scoped_lock lock(mutex_);
+  inventory_.reached_limits = limit_monitor_.poll_limits(read_monotonic_clock());
   report.inventory = inventory_;
   log_.add_report(read_monotonic_clock(), std::move(report));
   if (log_.get_lost_record_count() > 2 * logged_loss_count_) {
@@ -61,7 +68,7 @@ void LoadReporter::post_report(size_t node_index) {
 void LoadReporter::request_description(CallId call_id) {
   relay_.describe_call(call_id, [descriptions = descriptions_, call_id](const std::vector<CallerDetails>& callers) {
     const std::scoped_lock lock(descriptions->mutex);
-    if (!callers.empty()) descriptions->by_call[call_id] = render_callers(callers);
+    descriptions->by_call[call_id] = render_callers(callers);
   });
 }
 
@@ -130,6 +137,12 @@ std::string LoadReporter::apply_reply(const HttpResult& result) {
   }
   const std::optional<ControlUpdate> update = open_control_update(to_bytes(result.response->body), keys_);
   if (!update) return "the reply is not authenticated by any key in key_file";
+  if (update->rejection == ReportRejection::kDirectoryFull) return "the control nodes' relay directory is full";
+  if (update->rejection == ReportRejection::kIdInUse) {
+    is_id_in_use_ = true;
+    return "the ledger has assigned this relay's ID to another relay";
+  }
+  if (identity_file_ != nullptr && !update->members.empty()) identity_file_->save_members(update->members);
   if (!log_.reaches_leader()) relay_.forget_revocations();
   relay_.apply_control_update(*update);
   for (const CallId call_id : update->inspected_calls) request_description(call_id);

@@ -6,7 +6,9 @@
 
 #include "relay/relay.h"
 #include "relay/report_log.h"
+#include "runtime/relay/relay_identity.h"
 #include "runtime/relay/relay_process_config.h"
+#include "runtime/support/limit_monitor.h"
 
 namespace wovenline {
 
@@ -19,7 +21,8 @@ struct ControlNodeStatus {
 // Posts load reports to every control node and applies the leader's replies. No worker ever waits for it. Thread-safe.
 class LoadReporter {
  public:
-  LoadReporter(const RelayProcessConfig& config, Relay& relay);
+  // identity_file is null for a relay with a configured ID.
+  LoadReporter(const RelayProcessConfig& config, Relay& relay, IdentityFile* identity_file);
   ~LoadReporter();
 
   // A node that has not yet answered the previous report gets this one after that.
@@ -28,6 +31,8 @@ class LoadReporter {
   void send_last_reports(Duration timeout);
   void set_keys(const MeshKeys& keys);
   NodeInventory get_inventory() const;
+  // Whether the leader has said that another relay has this one's ID.
+  bool is_id_in_use() const { return is_id_in_use_; }
   std::vector<ControlNodeStatus> get_node_statuses() const;
 
  private:
@@ -53,10 +58,14 @@ class LoadReporter {
   std::string apply_reply(const HttpResult& result);
 
   Relay& relay_;
+  const uint32_t generation_;
+  IdentityFile* const identity_file_;
+  std::atomic<bool> is_id_in_use_ = false;
   mutable std::mutex mutex_;
   std::condition_variable has_reply_;
   MeshKeys keys_;
   NodeInventory inventory_;
+  LimitMonitor limit_monitor_;
   std::vector<Node> nodes_;
   ReportLog log_;
   uint64_t logged_loss_count_ = 0;

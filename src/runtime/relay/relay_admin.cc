@@ -23,10 +23,13 @@ HttpResponse build_page(std::string_view path, const RelaySnapshot& snapshot) {
       if (snapshot.time - worker.update_time > kLivenessTimeout)
         return make_error_response(503, "stalled", "a worker's loop has stopped");
     }
+    if (snapshot.time - snapshot.coordinator_poll_time > kLivenessTimeout)
+      return make_error_response(503, "stalled", "the coordinator's loop has stopped");
   } else if (path == "/readyz") {
     if (auto error = find_expiry_error(snapshot.inventory)) return *error;
     if (snapshot.status.draining) return make_error_response(503, "draining", "the relay is draining");
-    if (!snapshot.status.ready) return make_error_response(503, "starting", "the relay has no mesh time yet");
+    if (!snapshot.status.ready)
+      return make_error_response(503, "starting", "the relay is waiting for its first neighbour");
   } else {
     return make_error_response(404, "not_found", "the pages are /healthz, /readyz, /status, /metrics and /calls/ID");
   }

@@ -47,6 +47,16 @@ void add_worker_metrics(MetricsPage& page, const WorkerStatistics& worker, size_
   page.add_counter("udp_gso_failures_total", "GSO messages resent unsegmented.", worker.sent.gso_failures, labels);
 }
 
+void add_cpu_metrics(MetricsPage& page, const CpuEstimate& cpu, size_t index) {
+  const MetricLabels labels{{"worker", std::to_string(index)}};
+  page.add_gauge("worker_cpu_demand_cores", "What the worker needs for all its flows, at full batching.",
+                 cpu.demand_cores, labels);
+  page.add_gauge("worker_cpu_supply_cores", "What the worker gets when it needs it.",
+                 std::min(cpu.supply_cores, cpu.allowed_cores), labels);
+  page.add_gauge("worker_cpu_cost_ratio", "The cost of work on this host, relative to the built-in table.",
+                 cpu.cost_factor, labels);
+}
+
 }  // namespace
 
 std::string render_metrics(const RelaySnapshot& snapshot) {
@@ -57,24 +67,28 @@ std::string render_metrics(const RelaySnapshot& snapshot) {
                  {{"id", std::to_string(snapshot.contact.id)},
                   {"name", snapshot.contact.name},
                   {"region", snapshot.contact.region}});
-  page.add_gauge("relay_ready", "1 once the relay has mesh time and accepts callers.", status.ready);
+  page.add_gauge("relay_ready", "1 once the relay accepts callers.", status.ready);
   page.add_gauge("relay_draining", "1 during a drain.", status.draining);
   page.add_gauge("relay_callers", "Attached callers.", status.primary_caller_count, {{"role", "primary"}});
   page.add_gauge("relay_callers", "Attached callers.", status.standby_caller_count, {{"role", "standby"}});
   page.add_gauge("relay_degraded_callers", "Primary callers that are degraded.", status.degraded_caller_count);
-  page.add_gauge("relay_clock_uncertainty_seconds", "The width of the mesh time interval.",
+  page.add_gauge("relay_clock_uncertainty_seconds", "The width of the relay's bounds on UTC.",
                  to_seconds(status.clock_uncertainty));
+  for (size_t index = 0; index < kClockConditionNames.size(); ++index) {
+    page.add_gauge("relay_clock_condition", "1 for the condition that the relay has measured of its clock.",
+                   index == static_cast<size_t>(status.clock_condition), {{"condition", kClockConditionNames[index]}});
+  }
   page.add_gauge("relay_cpu_shedding", "For lack of CPU: 1 while the relay sheds video, 2 while it sheds calls.",
                  (status.cpu_limit < kNoPriorityLimit) + (status.cpu_limit < kOriginalAudioLimit));
-  page.add_gauge("relay_tls_streams", "Open streams of the TLS fallback.", snapshot.tls_stream_count);
+  page.add_gauge("relay_tls_streams", "Open streams of the TLS fallback.", snapshot.tls.stream_count);
   page.add_counter("relay_tls_drops_total",
                    "Datagrams for a closed or backlogged TLS stream, or from one that sends too fast.",
-                   snapshot.tls_drop_count);
+                   snapshot.tls.drop_count);
   page.add_counter("relay_tls_evicted_streams_total",
                    "Unauthenticated TLS streams closed at a limit on streams or datagrams.",
-                   snapshot.tls_evicted_stream_count);
+                   snapshot.tls.evicted_stream_count);
   page.add_counter("relay_tls_refused_handshakes_total", "TLS streams closed for lack of CPU for their handshake.",
-                   snapshot.tls_refused_handshake_count);
+                   snapshot.tls.refused_handshake_count);
   for (size_t index = 0; index < status.counters.size(); ++index) {
     std::string name(kRelayCounterNames[index]);
     std::string description = name;
@@ -97,6 +111,8 @@ std::string render_metrics(const RelaySnapshot& snapshot) {
   for (const LinkMeasurement& link : status.links) add_link_metrics(page, link);
   for (size_t index = 0; index < snapshot.workers.size(); ++index)
     add_worker_metrics(page, snapshot.workers[index], index);
+  for (size_t index = 0; index < status.cpu_estimates.size(); ++index)
+    add_cpu_metrics(page, status.cpu_estimates[index], index);
   return page.render_text();
 }
 

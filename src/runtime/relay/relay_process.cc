@@ -4,12 +4,18 @@
 #include "net/clocks.h"
 #include "runtime/relay/clock_reading.h"
 #include "runtime/relay/clock_state_file.h"
+#include "runtime/relay/coordinator_thread.h"
 #include "runtime/relay/relay_admin.h"
+#include "runtime/relay/tls_listener.h"
+#include "runtime/relay/tls_router.h"
+#include "runtime/relay/turn_stream_listener.h"
 #include "runtime/relay/worker_sockets.h"
 #include "runtime/support/key_file.h"
 #include "runtime/support/logging.h"
+#include "runtime/support/process_limits.h"
 #include "runtime/support/signal_receiver.h"
 #include "wire/datagram_header.h"
+#include "wire/relay_assignment.h"
 
 namespace wovenline {
 namespace {
@@ -21,30 +27,44 @@ constexpr Duration kDrainCheckInterval = 20ms;
 constexpr Duration kLastReportTimeout = 2s;
 // Scrapers, probes and operators.
 constexpr size_t kMaxAdminConnectionCount = 64;
+// A listener completes the handshakes of this many workers' callers in about a second.
+constexpr size_t kWorkersPerTlsListener = 4;
 
 class RelayProcess {
  public:
-  explicit RelayProcess(const RelayProcessConfig& config)
+  // identity is nullopt for a relay with a configured ID.
+  RelayProcess(const RelayProcessConfig& config, const std::optional<StoredIdentity>& identity)
       : config_(config), clock_state_file_(config.clock_state_file) {
     std::vector<UdpSockets> worker_sockets = open_worker_sockets(config);
-    if (config.has_tls_fallback) tls_listener_ = std::make_unique<TlsListener>(config.listen_addresses);
+    if (config.has_tls_fallback) open_tls_listeners();
     for (UdpSockets& sockets : worker_sockets) {
-      workers_.push_back(std::make_unique<RelayWorker>(workers_.size(), std::move(sockets), config.receive_batch_delay,
-                                                       tls_listener_.get()));
+      workers_.push_back(std::make_unique<RelayWorker>(workers_.size(), worker_sockets.size(), std::move(sockets),
+                                                       config.receive_batch_delay,
+                                                       tls_router_.make_config(workers_.size())));
     }
     RelayConfig relay_config = config.relay;
+    if (config.has_turn) relay_config.make_front = turn_server_.get_front_factory();
     relay_config.saved_clock_state = clock_state_file_.load_state();
     const ClockReading reading = read_relay_clocks(config.wall_clock_offset_file);
-    relay_.emplace(relay_config, reading.now, reading.wall_time, entropy_,
-                   [this](size_t index) { workers_[index]->wake_worker(); });
-    reporter_.emplace(config, *relay_);
+    relay_.emplace(relay_config, reading.now, reading.wall_time, entropy_, [this](size_t index) {
+      index < workers_.size() ? workers_[index]->wake_worker() : coordinator_.wake_thread();
+    });
+    if (identity) {
+      relay_->apply_control_update({.members = identity->members});
+      identity_file_ = std::make_unique<IdentityFile>(config.identity_file, *identity);
+    }
+    reporter_.emplace(config, *relay_, identity_file_.get());
     if (config.admin_address) start_admin_server(*config.admin_address);
   }
 
   ~RelayProcess() {
-    if (tls_listener_) tls_listener_->stop_thread();
+    for (TlsListener& listener : tls_listeners_) listener.stop_thread();
+    turn_streams_.stop_thread();
     for (const auto& worker : workers_) worker->stop_thread();
+    coordinator_.stop_thread();
   }
+
+  bool is_id_in_use() const { return reporter_->is_id_in_use(); }
 
   void run_until_drained() {
     start_forwarding();
@@ -55,8 +75,8 @@ class RelayProcess {
       relay_->observe_wall_clock(reading.now, reading.wall_time, reading.error_bound);
       log_synchronization(reading.error_bound.has_value());
       clock_state_file_.save_state_if_due(reading.now, *relay_);
-      if (tls_listener_) tls_listener_->set_worker_load(get_max_worker_load());
-      if (reading.now >= next_report_time) {
+      for (TlsListener& listener : tls_listeners_) listener.set_worker_load(get_max_worker_load());
+      if (reading.now >= next_report_time || relay_->is_load_report_urgent()) {
         reporter_->send_report();
         log_stalls();
         log_shedding();
@@ -68,7 +88,8 @@ class RelayProcess {
           signals_.wait_for_signal(std::min(timeout, next_report_time - reading.now));
       if (signal_number == SIGHUP) {
         reload_keys();
-      } else if (signal_number) {
+        reload_turn_certificate();
+      } else if (signal_number || (!is_draining && is_id_in_use())) {
         if (std::exchange(is_draining, true)) return reporter_->send_last_reports(0s);
         drain_deadline = read_monotonic_clock() + config_.relay.drain_timeout;
         log_info("draining", {{"timeout_ms", to_milliseconds(config_.relay.drain_timeout)}});
@@ -80,13 +101,21 @@ class RelayProcess {
   }
 
  private:
+  void open_tls_listeners() {
+    std::vector<FileDescriptor> sockets;
+    std::ranges::transform(config_.listen_addresses, std::back_inserter(sockets), open_tcp_listener);
+    TlsTransportConfig tls_config = tls_router_.make_config(std::nullopt);
+    if (config_.has_turn)
+      tls_config.adopt_stun_socket = [this](FileDescriptor socket) { turn_streams_.adopt_socket(std::move(socket)); };
+    const size_t count = (config_.relay.worker_count + kWorkersPerTlsListener - 1) / kWorkersPerTlsListener;
+    while (tls_listeners_.size() < count) tls_listeners_.emplace_back(sockets, tls_config, count);
+  }
+
   void start_forwarding() {
+    coordinator_.start_thread(*relay_);
+    if (config_.has_turn) turn_streams_.start_thread();
     for (const auto& worker : workers_) worker->start_thread(*relay_);
-    if (!tls_listener_) return;
-    tls_listener_->start_thread([this](const NetworkPath& source, Bytes datagram, bool is_authenticated) {
-      const size_t steering_byte = datagram.size() > kSteeringByteOffset ? datagram[kSteeringByteOffset] : 0;
-      workers_[steering_byte % workers_.size()]->deliver_tls_datagram(source, datagram, is_authenticated);
-    });
+    for (TlsListener& listener : tls_listeners_) listener.start_thread();
   }
 
   double get_max_worker_load() const {
@@ -119,13 +148,9 @@ class RelayProcess {
                            .control_nodes = reporter_->get_node_statuses(),
                            .inventory = reporter_->get_inventory()};
     for (const auto& worker : workers_) snapshot.workers.push_back(worker->get_statistics());
-    if (tls_listener_) {
-      snapshot.tls_stream_count = tls_listener_->get_stream_count();
-      snapshot.tls_drop_count = tls_listener_->get_drop_count();
-      for (const auto& worker : workers_) snapshot.tls_drop_count += worker->count_tls_drops();
-      snapshot.tls_evicted_stream_count = tls_listener_->get_evicted_stream_count();
-      snapshot.tls_refused_handshake_count = tls_listener_->get_refused_handshake_count();
-    }
+    snapshot.coordinator_poll_time = coordinator_.get_poll_time();
+    for (const auto& worker : workers_) worker->add_tls_statistics(snapshot.tls);
+    for (const TlsListener& listener : tls_listeners_) listener.add_statistics(snapshot.tls);
     return snapshot;
   }
 
@@ -160,7 +185,12 @@ class RelayProcess {
     const uint64_t count = relay_->get_status().counters[static_cast<size_t>(RelayCounter::kUnsupportedVersionHellos)];
     if (count <= 2 * logged_version_hello_count_) return;
     logged_version_hello_count_ = count;
-    log_warning("refused hellos of wire version 1; upgrade all relays and SDKs to 0.2.0 or later", {{"count", count}});
+    log_warning("refused hellos of a wire version below 3; upgrade all relays and SDKs to 0.3.0 or later",
+                {{"count", count}});
+  }
+
+  void reload_turn_certificate() try { turn_streams_.reload_certificate(); } catch (const InputError& error) {
+    log_error("cannot reload the certificate of TURN, so the old one stays", {{"error", error.what()}});
   }
 
   void reload_keys() {
@@ -177,14 +207,22 @@ class RelayProcess {
   const RelayProcessConfig& config_;
   SignalReceiver signals_{SIGTERM, SIGINT, SIGHUP};
   SystemEntropy entropy_;
+  TurnServer turn_server_{entropy_};
+  TurnStreamListener turn_streams_{turn_server_, config_.turn_tls_addresses, config_.turn_tls_files};
   ClockStateFile clock_state_file_;
-  std::unique_ptr<TlsListener> tls_listener_;
+  TlsRouter tls_router_{
+      config_.relay.worker_count,
+      [this](Bytes datagram) { return relay_->select_worker(read_unslewed_clock(), datagram); },
+      [this](size_t index, MovedTlsStream stream) { workers_[index]->post_tls_stream(std::move(stream)); }};
+  std::deque<TlsListener> tls_listeners_;
   std::vector<std::unique_ptr<RelayWorker>> workers_;
+  CoordinatorThread coordinator_;
   std::vector<uint64_t> logged_stall_counts_;
   uint64_t logged_version_hello_count_ = 0;
   bool was_shedding_ = false;
   bool was_synchronized_ = true;
   std::optional<Relay> relay_;
+  std::unique_ptr<IdentityFile> identity_file_;
   std::optional<LoadReporter> reporter_;
   std::optional<HttpServer> admin_server_;
 };
@@ -192,9 +230,26 @@ class RelayProcess {
 }  // namespace
 
 void run_relay(RelayProcessConfig config) {
+  raise_open_file_limit();
   select_ip_families(config);
   if (config.wall_clock_offset_file.empty()) check_time_daemon();
-  RelayProcess(config).run_until_drained();
+  RelayContact& self = config.relay.self;
+  std::optional<StoredIdentity> identity;
+  if (self.id == kNoRelay) {
+    identity = acquire_identity(config);
+    if (!identity) return;
+    config.generation = identity->generation;
+    self.id = get_assigned_relay_id(config.generation);
+    if (self.name.empty()) self.name = make_default_relay_name(self.id);
+    log_info("using a relay ID from the ledger", {{"id", self.id}, {"generation", config.generation}});
+  }
+  auto process = std::make_unique<RelayProcess>(config, identity);
+  process->run_until_drained();
+  if (std::exchange(process, nullptr)->is_id_in_use()) {
+    if (!identity) throw InputError(fmt::format("the ledger has assigned id = {} to another relay", self.id));
+    std::filesystem::remove(config.identity_file);
+    throw std::runtime_error(fmt::format("another relay now has the ID {}; the next start gets a new one", self.id));
+  }
   log_info("stopped");
 }
 

@@ -11,12 +11,10 @@ struct RelaySnapshot {
   RelayContact contact;
   RelayStatus status;
   std::vector<WorkerStatistics> workers;
+  Instant coordinator_poll_time;
   std::vector<ControlNodeStatus> control_nodes;
   NodeInventory inventory;
-  size_t tls_stream_count = 0;
-  uint64_t tls_drop_count = 0;
-  uint64_t tls_evicted_stream_count = 0;
-  uint64_t tls_refused_handshake_count = 0;
+  TlsStatistics tls;
 };
 
 }  // namespace wovenline

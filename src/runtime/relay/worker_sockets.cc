@@ -40,7 +40,7 @@ std::vector<UdpSockets> open_worker_sockets(const RelayProcessConfig& config) {
     options.reuse_port = worker_sockets.size() > 1;
     for (UdpSockets& sockets : worker_sockets) sockets.push_back(std::make_unique<UdpSocket>(options));
     if (options.reuse_port &&
-        !worker_sockets[0].back()->attach_steering_program(kSteeringByteOffset, worker_sockets.size())) {
+        !worker_sockets[0].back()->attach_steering_program(kSteeringByteOffset, worker_sockets.size(), kWireVersion)) {
       log_warning("the kernel refused the steering program, so datagrams are copied between workers");
     }
     log_info("listening", {{"address", address.to_string()}, {"workers", worker_sockets.size()}});

@@ -20,10 +20,24 @@ std::optional<uint64_t> read_throttled_field(std::ifstream& statistics_file) {
   return std::nullopt;
 }
 
+// Without a quota, version 2 has "max" and version 1 has -1.
+double read_quota_cores(const std::filesystem::path& directory, bool is_version_2) {
+  double quota_us = 0;
+  double period_us = 0;
+  if (is_version_2) {
+    std::ifstream(directory / "cpu.max") >> quota_us >> period_us;
+  } else {
+    std::ifstream(directory / "cpu.cfs_quota_us") >> quota_us;
+    std::ifstream(directory / "cpu.cfs_period_us") >> period_us;
+  }
+  return quota_us > 0 && period_us > 0 ? quota_us / period_us : HUGE_VAL;
+}
+
 }  // namespace
 
 void CgroupMonitor::open_statistics_files() {
   statistics_files_.clear();
+  quota_cores_ = HUGE_VAL;
   std::ifstream memberships(root_directory_ / "proc/self/cgroup");
   std::string hierarchy_id;
   std::string controllers;
@@ -36,6 +50,7 @@ void CgroupMonitor::open_statistics_files() {
     std::filesystem::path directory = root_directory_ / (is_version_2 ? "sys/fs/cgroup" : "sys/fs/cgroup/cpu");
     for (const std::filesystem::path& component : std::filesystem::path(cgroup_path)) {
       directory /= component.relative_path();
+      quota_cores_ = std::min(quota_cores_, read_quota_cores(directory, is_version_2));
       std::ifstream file(directory / "cpu.stat");
       if (read_throttled_field(file)) statistics_files_.push_back(std::move(file));
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <filesystem>
 #include <fstream>
 #include <vector>
@@ -16,6 +17,8 @@ class CgroupMonitor {
 
   // Returns whether the kernel has counted a throttled period within the last 100 ms, its default period.
   bool check_throttling(Instant now);
+  // The lowest quota, as check_throttling has read it within the last 2 s. Infinite without one.
+  double get_quota_cores() const { return quota_cores_; }
 
  private:
   void open_statistics_files();
@@ -24,6 +27,7 @@ class CgroupMonitor {
   std::filesystem::path root_directory_;
   Instant open_time_ = kDistantPast;
   std::vector<std::ifstream> statistics_files_;
+  double quota_cores_ = HUGE_VAL;
   uint64_t throttled_period_count_ = 0;
   Instant throttle_time_ = kDistantPast;
 };

@@ -13,7 +13,7 @@
 #include <future>
 
 #include "net/file_descriptor.h"
-#include "sdk/background_thread.h"
+#include "net/platform/thread.h"
 
 namespace wovenline {
 namespace {
@@ -43,9 +43,10 @@ class StandardErrorSink final : public spdlog::sinks::base_sink<std::mutex> {
 
 // Null in a process that may start no thread, which then writes its lines directly.
 std::shared_ptr<spdlog::details::thread_pool> start_log_thread() {
-  const SignalBlocker signal_blocker;
   try {
-    return std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1);
+    std::shared_ptr<spdlog::details::thread_pool> pool;
+    run_with_blocked_signals([&] { pool = std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1); });
+    return pool;
   } catch (const std::system_error&) {
     return nullptr;
   }

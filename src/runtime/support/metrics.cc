@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/limit_counter.h"
 #include "runtime/support/logging.h"
 
 namespace wovenline {
@@ -21,6 +22,10 @@ void MetricsPage::add_gauge(const std::string& name, const std::string& help, do
 void MetricsPage::add_process_metrics() {
   add_counter("log_dropped_lines_total", "Log lines dropped because standard error was not read in time.",
               get_dropped_log_line_count());
+  for (const LimitCounter* counter : LimitCounter::list_counters()) {
+    add_counter("limit_overflows_total", "Items that were dropped or refused at a limit.",
+                counter->get_overflow_count(), {{"limit", std::string(counter->get_name())}});
+  }
 }
 
 std::string MetricsPage::render_text() const { return prometheus::TextSerializer().Serialize(families_); }

@@ -38,6 +38,8 @@ class TomlTable {
   // Returns an empty path if key is absent.
   std::filesystem::path get_optional_path(std::string_view key) const;
   SocketAddress get_address(std::string_view key) const;
+  // text is derived from the value of key.
+  SocketAddress parse_address(std::string_view key, const std::string& text) const;
   TomlTable get_table(std::string_view key) const;
 
   // The list getters return an empty list if key is absent. A single string counts as a list of one.
@@ -55,7 +57,6 @@ class TomlTable {
  private:
   struct State;
   explicit TomlTable(std::shared_ptr<State> state) : state_(std::move(state)) {}
-  SocketAddress parse_address(std::string_view key, const std::string& text) const;
 
   std::shared_ptr<State> state_;
 };

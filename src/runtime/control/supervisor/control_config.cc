@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 #include <thread>
 
 #include "common/input_error.h"
@@ -171,16 +172,28 @@ ControlConfig load_control_config(const std::filesystem::path& path) {
   config.name = read_node_name(root);
   config.data_directory = root.get_path("data_directory");
   config.listen = addresses.read_listen_address(root, "listen");
+  for (const std::string& url : root.get_strings("alias_urls")) {
+    if (!HttpUrl::parse_text(url)) root.reject_value("alias_urls", "must have the form http://HOST:PORT");
+    config.alias_urls.push_back(url.substr(0, url.find_last_not_of('/') + 1));
+  }
   if (root.has_key("admin_listen")) config.admin_listen = root.get_address("admin_listen");
   if (root.has_key("bind_ip")) {
     config.bind_ip = IpAddress::parse_text(root.get_string("bind_ip"));
     if (!config.bind_ip) root.reject_value("bind_ip", "is not an IP address");
+  }
+  if (root.has_key("turn_tls_address")) {
+    config.turn_tls_address = root.get_string("turn_tls_address");
+    if (!std::regex_match(config.turn_tls_address, std::regex(R"((\{ip\}|[\w.-]*\{name\}[\w.-]*):[1-9]\d{0,4})")))
+      root.reject_value("turn_tls_address", "must be of the form {name}.example.com:5349 or {ip}:5349");
   }
   config.thread_count = root.get_integer("threads", 1, 64, std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U));
   config.min_free_disk_bytes = root.get_integer("min_free_disk_mib", 0, 1 << 30, 256) * kMebibyte;
   config.call_records = {root.has_key("call_record_directory") ? root.get_path("call_record_directory")
                                                                : config.data_directory / "call-records",
                          static_cast<uint64_t>(root.get_integer("max_call_records_mib", 0, 1 << 30, 1024) * kMebibyte)};
+  config.events = {
+      root.has_key("event_directory") ? root.get_path("event_directory") : config.data_directory / "events",
+      static_cast<uint64_t>(root.get_integer("max_events_mib", 0, 1 << 30, 2048) * kMebibyte)};
   config.etcd = read_etcd_config(root.get_table("etcd"), addresses, config.data_directory);
   config.nodes = read_nodes(root, addresses);
   if (config.find_node(config.name) == nullptr) root.reject_value("name", "is not the name of any of the [[nodes]]");

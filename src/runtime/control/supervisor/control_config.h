@@ -49,8 +49,12 @@ struct ControlConfig {
   std::string name;
   std::filesystem::path data_directory;
   SocketAddress listen;
+  // Further URLs at which clients reach listen, for create_server_proofs.
+  std::vector<std::string> alias_urls;
   std::optional<SocketAddress> admin_listen;
   std::optional<IpAddress> bind_ip;
+  // HOST:PORT of a relay's TURN over TLS, in which {name} and {ip} stand for the relay's. Empty without TLS.
+  std::string turn_tls_address;
   size_t thread_count = 0;
   uint64_t min_free_disk_bytes = 0;
   std::optional<TlsFiles> tls;
@@ -65,6 +69,7 @@ struct ControlConfig {
   EtcdConfig etcd;
   AdmissionConfig admission;
   CallRecordConfig call_records;
+  CallRecordConfig events;
 
   const ControlNodeAddress* find_node(std::string_view node_name) const;
   const ControlNodeAddress& get_own_node() const { return *find_node(name); }

@@ -28,6 +28,7 @@ constexpr size_t kMaxFileSize = 1 << 30;
 // Hours of appends at the highest rate. A database that is further ahead of its log has a damaged index.
 constexpr uint64_t kMaxMissingEntryCount = 4'000'000;
 constexpr std::string_view kSoleStartFileName = "sole-start-pending";
+constexpr std::string_view kSoleStartCommitFileName = "commit-index-before-sole-start";
 
 std::vector<fs::path> list_log_files(const fs::path& etcd_directory) {
   std::vector<fs::path> paths;
@@ -186,6 +187,9 @@ std::optional<LogContents> read_log(const fs::path& etcd_directory) try {
   }
   apply_snapshot(etcd_directory, log);
   apply_membership_changes(log);
+  if (const fs::path path = etcd_directory / kSoleStartCommitFileName;
+      fs::exists(path) && (log.state.is_sole_start_pending || log.state.last_voters.size() == 1))
+    log.state.commit_index_before_sole_start = std::stoull(read_file(path));
   if (!log.state.log_damage.empty()) log.state.commit_index = std::max(log.state.commit_index, remainder.commit_index);
   if (log.state.database_index > log.state.last_index + kMaxMissingEntryCount) {
     throw ClusterError(fmt::format("{} is damaged: its database has index {}, but its log ends at {}",
@@ -244,8 +248,10 @@ void begin_sole_start(const fs::path& etcd_directory) {
   const std::optional<LogContents> log = read_log(etcd_directory);
   if (!log || !log->state.log_damage.empty() || !log->state.last_voters.contains(log->state.member_id))
     throw ClusterError(fmt::format("{} has no intact log of a voting member", etcd_directory.string()));
-  write_file_atomically(etcd_directory / kSoleStartFileName, "", {.is_durable = true});
   const RaftDiskState& state = log->state;
+  write_file_atomically(etcd_directory / kSoleStartCommitFileName, std::to_string(state.get_quorum_commit_index()),
+                        {.is_durable = true});
+  write_file_atomically(etcd_directory / kSoleStartFileName, "", {.is_durable = true});
   LogFileWriter writer(log->end_position.checksum);
   for (uint64_t index = state.last_index + 1; index <= state.database_index; ++index)
     writer.add_record(kEntryRecord, {kNormalEntry, state.last_term, index});
@@ -260,6 +266,10 @@ void begin_sole_start(const fs::path& etcd_directory) {
 void end_sole_start(const fs::path& etcd_directory) {
   fs::remove(etcd_directory / kSoleStartFileName);
   sync_path(etcd_directory);
+}
+
+void remove_sole_start_commit_index(const fs::path& etcd_directory) {
+  if (fs::remove(etcd_directory / kSoleStartCommitFileName)) sync_path(etcd_directory);
 }
 
 }  // namespace wovenline

@@ -87,7 +87,7 @@ void prepare_etcd_directory(const ControlConfig& config, const StartOrder& order
       throw ClusterError(fmt::format("the other nodes do not list this node's etcd_peer_url, {}", peer_url));
     if (!has_previous_data(config) && has_etcd_data(config)) fs::rename(directory, get_previous_directory(config));
     fs::remove_all(directory);
-  } else if (select_restart_directory(config) != directory) {
+  } else if (order.mode != StartMode::kResumedLearner && select_restart_directory(config) != directory) {
     fs::remove_all(directory);
     fs::rename(get_previous_directory(config), directory);
   }
@@ -187,6 +187,15 @@ std::unique_ptr<ChildProcess> start_etcd(const ControlConfig& config, const Star
                                                             .has_own_process_group = false,
                                                             .output_fd = get_log_pipe_fd(),
                                                             .working_directory = get_etcd_directory(config)});
+}
+
+// etcd receives INDEX.snap.db, writes TERM-INDEX.snap, syncs its log, and then renames the former file to db.
+bool has_installed_snapshot(const ControlConfig& config) {
+  const auto has_file = [&](std::string_view suffix) {
+    return std::ranges::any_of(list_etcd_files(config),
+                               [&](const fs::path& path) { return path.native().ends_with(suffix); });
+  };
+  return has_file(".snap") && !has_file(".snap.db");
 }
 
 bool has_previous_data(const ControlConfig& config) {

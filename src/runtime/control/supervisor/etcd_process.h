@@ -14,6 +14,8 @@ enum class StartMode : uint8_t {
   kFromDisk,
   // From the disk, as the only member. It keeps every entry of its log. See complete_sole_start.
   kAlone,
+  // From the files of the learner that has just been stopped, even if etcd.previous exists.
+  kResumedLearner,
 };
 
 struct StartOrder {
@@ -42,6 +44,9 @@ FileDescriptor prepare_data_directory(const ControlConfig& config);
 // For kEmpty, the present data is set aside until remove_previous_data. If earlier data is still set aside, the present
 // data has never been verified, and is deleted instead.
 std::unique_ptr<ChildProcess> start_etcd(const ControlConfig& config, const StartOrder& order);
+// Whether a member that started empty has received a snapshot, and has made it its database.
+bool has_installed_snapshot(const ControlConfig& config);
+
 bool has_previous_data(const ControlConfig& config);
 void remove_previous_data(const ControlConfig& config);
 // The directory that a start from disk uses: the one that was set aside, if its replacement has not become a voter's.

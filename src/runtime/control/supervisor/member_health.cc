@@ -9,6 +9,10 @@ namespace {
 // For each of the connection and the reply, both within the machine.
 constexpr Duration kProbeTimeout = 500ms;
 constexpr int kMaxProbeFailureCount = 5;
+// etcd 3.4 replaces a silent Raft stream by itself after this time.
+constexpr Duration kRaftStreamTimeout = 5s;
+// If the lack of a leader has another cause, restarts become rare enough for the slowest start of etcd.
+constexpr int kMaxTimeoutFactor = 32;
 
 }  // namespace
 
@@ -41,6 +45,16 @@ Duration CommitMonitor::add_sample(const EtcdStatus& status, Duration interval) 
       std::exchange(commit_index_, status.raft_index) == status.raft_index && status.leader_id == status.member_id;
   stall_duration_ = is_stalled ? stall_duration_ + interval : Duration::zero();
   return stall_duration_;
+}
+
+bool StaleConnectionMonitor::add_sample(Instant now, bool reaches_quorum, Duration election_timeout) {
+  reachable_time_ = reaches_quorum ? std::min(reachable_time_, now) : kNever;
+  // A follower campaigns within two election timeouts.
+  if (!reaches_quorum || now - reachable_time_ < timeout_factor_ * (kRaftStreamTimeout + 2 * election_timeout))
+    return false;
+  reachable_time_ = kNever;
+  timeout_factor_ = std::min(2 * timeout_factor_, kMaxTimeoutFactor);
+  return true;
 }
 
 }  // namespace wovenline

@@ -35,4 +35,17 @@ class CommitMonitor {
   Duration stall_duration_{};
 };
 
+// The Raft streams of etcd 3.5 have no read timeout. After a firewall has lost its state, a member waits on half-open
+// connections until TCP's keepalive ends them, after 165 s. See journal/bugs/K263-half-open-etcd-connections.md.
+class StaleConnectionMonitor {
+ public:
+  // For a member without a leader. Returns true once it should restart, which each time takes twice as long.
+  bool add_sample(Instant now, bool reaches_quorum, Duration election_timeout);
+
+ private:
+  // Since when new connections have reached a quorum.
+  Instant reachable_time_ = kNever;
+  int timeout_factor_ = 1;
+};
+
 }  // namespace wovenline

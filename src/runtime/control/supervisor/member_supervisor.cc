@@ -1,6 +1,7 @@
 #include "runtime/control/supervisor/member_supervisor.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -135,7 +136,7 @@ MemberStatus MemberSupervisor::get_status() const {
   status.node_name = config->name;
   status.listed_peer_urls = list_peer_urls(*config);
   status.incarnation = incarnation_;
-  status.authenticates_at_peer_ports = true;
+  status.user_id = geteuid();
   status.has_ledger_in_memory = status.ledger_state == LedgerState::kLoaded && status.is_copy_trusted;
   if (!status.ledger_damage.empty()) status.ledger_state = LedgerState::kDamaged;
   if (status.problem.empty() && status.ledger_state == LedgerState::kDamaged)
@@ -253,7 +254,8 @@ void MemberSupervisor::restart_sole_member(uint64_t start_count) {
 void MemberSupervisor::restart_from_disk(MemberState state, Duration timeout) {
   process_.reset();
   try {
-    start_member({.mode = StartMode::kFromDisk}, state, timeout);
+    start_member({.mode = state == MemberState::kJoining ? StartMode::kResumedLearner : StartMode::kFromDisk}, state,
+                 timeout);
   } catch (const std::exception&) {
     stop_member();
     throw;
@@ -308,12 +310,14 @@ Duration MemberSupervisor::repair_member() try {
   }
   check_free_space();
   if (!status.may_stop) return kRepairInterval;
+  if (status.state == MemberState::kServing && !status.has_raft_leader) replace_stale_connections(status);
   const bool is_joining = status.state == MemberState::kJoining && !check_join_progress();
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
   const NodeStatus* leader = find_raft_leader(statuses);
-  if (leader == nullptr || coordinator_.has_sole_start_failed(statuses)) {
+  if (leader == nullptr || has_sole_start_failed(statuses)) {
     coordinator_.restart_cluster(statuses);
   } else if (is_joining) {
+    restart_learner_after_snapshot(get_status());
     promote_member(leader->node, get_status());
   } else if (status.state != MemberState::kServing && read_monotonic_clock() >= next_join_time_ &&
              !should_delay_join(*leader, statuses)) {
@@ -327,7 +331,8 @@ Duration MemberSupervisor::repair_member() try {
 
 void MemberSupervisor::maintain_member(const MemberStatus& status) {
   join_backoff_ = {};
-  coordinator_.reset_backoff();
+  if (status.ledger_state == LedgerState::kLoaded) coordinator_.reset_backoff();
+  connection_monitor_ = {};
   remove_replaced_data();
   editor_.refresh_voter_count();
   const EtcdStatus etcd_status = etcd_.fetch_status();
@@ -346,7 +351,8 @@ void MemberSupervisor::join_cluster(const ControlNodeAddress& leader, const Memb
   const std::scoped_lock lock(transition_mutex_);
   const MemberStatus status = get_status();
   if (!status.may_stop || status.state == MemberState::kServing) return;
-  stop_member();
+  // A round that has stopped this member stays valid unless that leader still grants the join.
+  if (process_) stop_member();
   if (status.state == MemberState::kJoining) {
     next_join_time_ = read_monotonic_clock() + kFailedJoinDelay + join_backoff_;
     throw ClusterError("its join did not complete, and is repeated after other nodes have had time to join");
@@ -363,6 +369,7 @@ void MemberSupervisor::join_cluster(const ControlNodeAddress& leader, const Memb
   const Duration timeout = kBaseJoinTimeout + kTransferRate.get_time_for(leader_status.database_bytes);
   join_backoff_ = extend_repair_backoff(join_backoff_);
   next_join_time_ = read_monotonic_clock() + join_backoff_;
+  has_restarted_learner_ = false;
   join_deadline_ = read_monotonic_clock() + kMaxJoinTimeoutFactor * timeout;
   {
     const std::scoped_lock status_lock(status_mutex_);
@@ -384,6 +391,16 @@ bool MemberSupervisor::check_join_progress() {
   return now > stall_time_;
 }
 
+// etcd serves no client until it has applied its own announcement. If a snapshot covers that entry, it repeats it only
+// after 5 s plus two election timeouts, or at its next start.
+void MemberSupervisor::restart_learner_after_snapshot(const MemberStatus& status) {
+  if (has_restarted_learner_ || status.member_id != 0 || !has_installed_snapshot(*config_.get_config())) return;
+  const std::scoped_lock lock(transition_mutex_);
+  if (!process_ || get_status().start_count != status.start_count || status.state != MemberState::kJoining) return;
+  has_restarted_learner_ = true;
+  restart_from_disk(MemberState::kJoining, kBaseJoinTimeout);
+}
+
 void MemberSupervisor::promote_member(const ControlNodeAddress& leader, const MemberStatus& status) {
   if (status.state != MemberState::kJoining || !status.is_copy_trusted || status.member_id == promoted_member_id_)
     return;
@@ -394,7 +411,10 @@ void MemberSupervisor::promote_member(const ControlNodeAddress& leader, const Me
 
 void MemberSupervisor::remove_replaced_data() {
   const std::scoped_lock lock(transition_mutex_);
-  if (get_status().is_copy_trusted) remove_previous_data(*config_.get_config());
+  if (!get_status().is_copy_trusted) return;
+  const auto config = config_.get_config();
+  remove_previous_data(*config);
+  remove_sole_start_commit_index(get_etcd_directory(*config));
 }
 
 void MemberSupervisor::maintain_storage(const EtcdStatus& etcd_status) {
@@ -445,7 +465,7 @@ void MemberSupervisor::transfer_leadership(bool has_fault) {
   };
   // Such a node forwards no request to this one.
   const auto omits_this_node = [&](const NodeStatus& status) {
-    if (!status.member || status.member->listed_peer_urls.empty()) return false;
+    if (!status.member) return false;
     const auto url = status.member->listed_peer_urls.find(config->name);
     return url == status.member->listed_peer_urls.end() || url->second != config->get_own_node().etcd_peer_url;
   };
@@ -496,16 +516,31 @@ void MemberSupervisor::discard_damaged_member(const MemberStatus& own_status) {
   if (const MemberStatus status = get_status();
       status.start_count != own_status.start_count || !status.needs_replacement())
     return;
-  if (restarts_in_place) return restart_member_in_place();
+  if (restarts_in_place) return restart_member_in_place("no member accepts connections");
   log_warning("replacing the member", {{"reason", own_status.problem}});
   stop_member();
 }
 
+void MemberSupervisor::replace_stale_connections(const MemberStatus& own_status) {
+  const auto config = config_.get_config();
+  const size_t reachable_count = std::ranges::count_if(peers_.fetch_statuses(), [&](const NodeStatus& status) {
+    return status.member && status.member->state == MemberState::kServing &&
+           (status.node.name == config->name || peers_.reaches_peer_port(status.node));
+  });
+  if (!connection_monitor_.add_sample(read_monotonic_clock(), reachable_count >= config->get_majority_count(),
+                                      config->etcd.election_timeout))
+    return;
+  const std::scoped_lock lock(transition_mutex_);
+  if (const MemberStatus status = get_status();
+      process_ && status.start_count == own_status.start_count && !status.has_raft_leader)
+    restart_member_in_place("the member has no leader, although new connections reach a quorum");
+}
+
 // The disk cannot be old, because this process has run the member on it until now. So the member stays a voter, and
 // kServing keeps it from being replaced while it has no leader.
-void MemberSupervisor::restart_member_in_place() {
+void MemberSupervisor::restart_member_in_place(std::string_view reason) {
   if (!describe_disk().at("damage").get<std::string>().empty()) return;
-  log_warning("restarting etcd, because no member accepts connections");
+  log_warning("restarting etcd", {{"reason", reason}});
   peer_port_monitor_ = {};
   restart_from_disk(MemberState::kServing, estimate_start_timeout(*config_.get_config(), StartMode::kFromDisk));
 }
@@ -519,11 +554,6 @@ void MemberSupervisor::set_problem(const std::string& problem) {
 void MemberSupervisor::require_complete_round(const PeerUrls& sender_urls,
                                               const std::set<std::string>& empty_node_names) {
   const auto config = config_.get_config();
-  // An earlier release sends no list, and is obeyed while the node that coordinates rounds runs such a release.
-  if (sender_urls.empty()) {
-    const NodeStatus coordinator = peers_.fetch_status(config->nodes.front());
-    if (coordinator.member && coordinator.member->listed_peer_urls.empty()) return;
-  }
   // A list whose further nodes are all empty names replacements, and is newer than that of a node that still runs.
   const PeerUrls own_urls = list_peer_urls(*config);
   PeerUrls urls_with_data = sender_urls;

@@ -56,6 +56,7 @@ class MemberSupervisor {
   void join_cluster(const ControlNodeAddress& leader, const MemberStatus& leader_status);
   // Returns whether the join has stalled.
   bool check_join_progress();
+  void restart_learner_after_snapshot(const MemberStatus& status);
   void promote_member(const ControlNodeAddress& leader, const MemberStatus& status);
   void remove_replaced_data();
   void maintain_storage(const EtcdStatus& etcd_status);
@@ -64,6 +65,7 @@ class MemberSupervisor {
   void transfer_leadership(bool has_fault);
   void force_election(const MemberStatus& status);
   void discard_damaged_member(const MemberStatus& own_status);
+  void replace_stale_connections(const MemberStatus& own_status);
   void set_problem(const std::string& problem);
 
   void require_complete_round(const PeerUrls& sender_urls, const std::set<std::string>& empty_node_names);
@@ -73,7 +75,7 @@ class MemberSupervisor {
   nlohmann::json describe_disk() const;
   void start_member(const StartOrder& order, MemberState state, Duration timeout);
   void restart_from_disk(MemberState state, Duration timeout);
-  void restart_member_in_place();
+  void restart_member_in_place(std::string_view reason);
   void stop_member();
 
   const LiveConfig& config_;
@@ -107,10 +109,12 @@ class MemberSupervisor {
   FsyncMonitor fsync_monitor_;
   PeerPortMonitor peer_port_monitor_;
   CommitMonitor commit_monitor_;
+  StaleConnectionMonitor connection_monitor_;
   RestartCoordinator coordinator_;
   Instant next_join_time_ = kDistantPast;
   Duration join_backoff_{};
   Instant join_deadline_;
+  bool has_restarted_learner_ = false;
   MemberId promoted_member_id_ = 0;
   std::filesystem::file_time_type last_write_time_;
   Instant next_transfer_time_ = kDistantPast;

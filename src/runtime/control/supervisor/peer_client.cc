@@ -3,6 +3,8 @@
 #include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include "runtime/http/server_proof.h"
+
 namespace wovenline {
 namespace {
 
@@ -60,8 +62,18 @@ bool is_ledger_unreadable(const std::vector<NodeStatus>& statuses) {
          });
 }
 
-HttpClientConfig make_peer_client_config(const ControlConfig& config) {
-  return {.tls = config.tls.value_or(TlsFiles()), .bind_ip = config.bind_ip};
+HttpClientConfig make_peer_client_config(const LiveConfig& config) {
+  return {.tls = config.get_config()->tls.value_or(TlsFiles()),
+          .bind_ip = config.get_config()->bind_ip,
+          .create_challenge = [&config](std::vector<std::string> identities) {
+            const auto settings = config.get_config();
+            // Unlike etcd_peer_url, the url of a node may differ between the nodes' files.
+            const auto node = std::ranges::find(settings->nodes, identities.front(), &ControlNodeAddress::url);
+            if (node != settings->nodes.end()) identities.push_back(node->name);
+            return create_server_challenge(
+                settings->peer_tokens.front(), identities,
+                "another program listens on this node's port, or the nodes do not share a mesh key and an API token");
+          }};
 }
 
 HttpRequest make_peer_request(const ControlConfig& config, std::string target, std::string body) {
@@ -131,6 +143,11 @@ std::vector<EtcdMember> PeerClient::fetch_etcd_members(const ControlNodeAddress&
     members.push_back(
         {member.at("id"), member.value("name", ""), member.at("peerURLs").at(0), member.value("isLearner", false)});
   return members;
+}
+
+bool PeerClient::reaches_peer_port(const ControlNodeAddress& node) {
+  return client_.fetch_response(node.etcd_peer_url, {.target = "/version"}, get_query_timeout(*config_.get_config()))
+      .has_status(200);
 }
 
 uint64_t PeerClient::fetch_cluster_id(const std::vector<std::string>& peer_urls) {

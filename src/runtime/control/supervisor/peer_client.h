@@ -25,7 +25,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(MemberState, {{MemberState::kWaiting, "waiting"},
                                            {MemberState::kJoining, "joining"},
                                            {MemberState::kServing, "serving"}})
 
-// What the node has found in the log of its running member. Earlier versions do not report it.
+// What the node has found in the log of its running member.
 enum class LedgerState : uint8_t { kUnknown, kLoading, kLoaded, kDamaged };
 
 // Each etcd_peer_url in a node's [[nodes]], by name.
@@ -59,7 +59,6 @@ struct MemberStatus {
   // Why the node does not serve, if that is known.
   std::string problem;
   std::string node_name;
-  // Empty if the node runs an earlier release.
   PeerUrls listed_peer_urls;
   // Random for each process.
   uint64_t incarnation = 0;
@@ -69,8 +68,8 @@ struct MemberStatus {
   // Whether the node has loaded the ledger, which stays usable if the stored copy is damaged afterwards.
   bool has_ledger_in_memory = false;
   bool is_peer_port_unresponsive = false;
-  // False if the node runs an earlier release. See PeerPortProxy.
-  bool authenticates_at_peer_ports = false;
+  // The effective one of the node and its etcd. See PeerPortProxy.
+  uid_t user_id = 0;
   // The nodes whose API this one cannot use. Only its replies to other nodes have them.
   std::set<std::string> unusable_node_names;
 
@@ -102,8 +101,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberStatus, state, has_data, h
                                                 may_stop, raft_term, start_count, etcd_pid, voter_count, database_bytes,
                                                 is_storage_full, is_disk_slow, ledger_state, disk_damage, problem,
                                                 node_name, listed_peer_urls, incarnation, member_id, ledger_sequence,
-                                                has_ledger_in_memory, is_peer_port_unresponsive,
-                                                authenticates_at_peer_ports, unusable_node_names)
+                                                has_ledger_in_memory, is_peer_port_unresponsive, user_id,
+                                                unusable_node_names)
 
 struct NodeStatus {
   ControlNodeAddress node;
@@ -120,7 +119,8 @@ void require_no_running_member(const std::vector<NodeStatus>& statuses, const st
 // Whether etcd has a quorum, but none of its members can load the ledger.
 bool is_ledger_unreadable(const std::vector<NodeStatus>& statuses);
 
-HttpClientConfig make_peer_client_config(const ControlConfig& config);
+// config outlives the client.
+HttpClientConfig make_peer_client_config(const LiveConfig& config);
 HttpRequest make_peer_request(const ControlConfig& config, std::string target, std::string body);
 // A GET for a node's etcd_peer_url.
 HttpRequest make_peer_port_request(const ControlConfig& config, std::string target);
@@ -139,7 +139,7 @@ class PeerClient {
   explicit PeerClient(const LiveConfig& config, CommandHandler execute_own_command = {})
       : config_(config),
         execute_own_command_(std::move(execute_own_command)),
-        client_(make_peer_client_config(*config.get_config())) {}
+        client_(make_peer_client_config(config)) {}
 
   PeerUrls get_peer_urls() const { return list_peer_urls(*config_.get_config()); }
   // Asks all nodes at once.
@@ -152,6 +152,7 @@ class PeerClient {
                               const nlohmann::json& arguments);
   // The members that a node's etcd knows. Its peer port answers this without a quorum. Throws ClusterError.
   std::vector<EtcdMember> fetch_etcd_members(const ControlNodeAddress& node);
+  bool reaches_peer_port(const ControlNodeAddress& node);
   // Asks each of peer_urls in turn, until an etcd answers. Throws ClusterError.
   uint64_t fetch_cluster_id(const std::vector<std::string>& peer_urls);
 

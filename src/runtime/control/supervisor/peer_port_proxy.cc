@@ -1,10 +1,13 @@
 #include "runtime/control/supervisor/peer_port_proxy.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
-#include "net/clocks.h"
+#include "net/socket_calls.h"
 #include "runtime/control/supervisor/etcd_process.h"
+#include "runtime/control/supervisor/socket_owner.h"
 #include "runtime/control/supervisor/unix_socket_client.h"
+#include "runtime/http/server_proof.h"
 
 namespace wovenline {
 
@@ -13,14 +16,21 @@ PeerPortProxy::PeerPortProxy(const LiveConfig& config, PeerClient& peers)
       peers_(peers),
       proxy_({.address = config.get_config()->etcd.peer_listen,
               .check_header = std::bind_front(&PeerPortProxy::check_header, this),
+              .build_own_body =
+                  [&config](const HttpRequest& request) {
+                    const auto settings = config.get_config();
+                    return create_server_proofs(request, settings->peer_tokens,
+                                                {settings->get_own_node().etcd_peer_url});
+                  },
               .connect_to_server = std::bind_front(connect_unix_socket, config.get_config()->etcd.peer_socket)}) {}
 
-ProxyAccess PeerPortProxy::check_header(const HttpRequest& request) {
-  if (has_token(request, config_.get_config()->peer_tokens) || has_cluster_id(request))
+ProxyAccess PeerPortProxy::check_header(const HttpRequest& request, int client_fd) {
+  if (request.get_path() == kServerProofPath) return ProxyAccess::kOwnResponse;
+  if (has_token(request, config_.get_config()->peer_tokens) || (has_cluster_id(request) && may_be_member(client_fd)))
     return ProxyAccess::kUnrestricted;
   // etcd sends these without the ID. The responses hold its version and its time.
   if (request.target == "/version" || request.target == "/raft/probing") return ProxyAccess::kSingleGet;
-  return request.target == "/members" ? check_member_list_access() : ProxyAccess::kRefused;
+  return ProxyAccess::kRefused;
 }
 
 bool PeerPortProxy::has_cluster_id(const HttpRequest& request) {
@@ -29,27 +39,28 @@ bool PeerPortProxy::has_cluster_id(const HttpRequest& request) {
                                                       to_bytes(fmt::format("{:x}", cluster_id_)));
 }
 
-// The response holds the cluster's ID. A node of an earlier release needs it to join and sends no credential, but its
-// own peer port gives out the ID anyway.
-ProxyAccess PeerPortProxy::check_member_list_access() {
+bool PeerPortProxy::may_be_member(int client_fd) {
+  KernelAddress peer_address{};
+  socklen_t address_size = sizeof peer_address;
+  check_system_call(getpeername(client_fd, &peer_address.generic, &address_size), "getpeername");
+  const SocketAddress source = from_kernel_address(peer_address);
+  const SocketAddress destination = get_bound_address(client_fd);
+  const std::optional<uid_t> user_id = find_socket_owner(source, destination);
+  // Another host can connect only with allow_plaintext.
+  return user_id ? is_node_user(*user_id) : !source.ip.is_loopback() && !destination.ip.is_loopback();
+}
+
+bool PeerPortProxy::is_node_user(uid_t user_id) {
+  if (user_id == 0 || user_id == geteuid()) return true;
   const auto config = config_.get_config();
-  if (read_monotonic_clock() > status_expiry_time_) {
-    // Later than the timeout of the requests.
-    status_expiry_time_ = read_monotonic_clock() + 1s + config->etcd.election_timeout;
-    has_node_of_earlier_release_ = false;
-    pending_statuses_.clear();
-    for (const ControlNodeAddress& node : config->nodes) {
-      if (node.name != config->name) pending_statuses_.push_back(peers_.request_status(node));
-    }
+  for (const ControlNodeAddress& node : config->nodes) {
+    PeerUser& peer = peer_users_[node.name];
+    if (peer.pending_status.valid() && peer.pending_status.wait_for(0s) == std::future_status::ready)
+      peer.user_id = peer.pending_status.get().member.value_or(MemberStatus{.user_id = peer.user_id}).user_id;
+    if (peer.user_id == user_id) return true;
+    if (!peer.pending_status.valid()) peer.pending_status = peers_.request_status(node);
   }
-  for (std::future<NodeStatus>& status : pending_statuses_) {
-    if (status.wait_for(0s) != std::future_status::ready) continue;
-    const std::optional<MemberStatus> member = status.get().member;
-    if (member && !member->authenticates_at_peer_ports) has_node_of_earlier_release_ = true;
-  }
-  std::erase_if(pending_statuses_, [](const std::future<NodeStatus>& status) { return !status.valid(); });
-  if (has_node_of_earlier_release_) return ProxyAccess::kSingleGet;
-  return pending_statuses_.empty() ? ProxyAccess::kRefused : ProxyAccess::kUndecided;
+  return false;
 }
 
 }  // namespace wovenline

@@ -16,20 +16,17 @@ constexpr int kMaxTimeoutFactor = 4;
 // A round has failed if the next is needed within this time.
 constexpr Duration kFailedRoundInterval = 5min;
 
-// A start alone commits the whole log and adds to it, but nothing is acknowledged until another member votes.
-void discount_sole_start(const RestartPlan& previous_plan, std::vector<NodeDisk>& disks) {
-  if (!previous_plan.starts_alone) return;
-  for (NodeDisk& disk : disks) {
-    if (disk.node_name == previous_plan.starter_names.front() && disk.state &&
-        (disk.state->is_sole_start_pending || disk.state->last_voters.size() == 1))
-      disk.state->commit_index = previous_plan.newest_disk.commit_index;
-  }
-}
-
 }  // namespace
 
 Duration extend_repair_backoff(Duration backoff) {
   return std::min(2 * backoff + kMinRepairBackoff, kMaxRepairBackoff);
+}
+
+bool has_sole_start_failed(const std::vector<NodeStatus>& statuses) {
+  return is_ledger_unreadable(statuses) && find_raft_leader(statuses)->member->voter_count == 1 &&
+         std::ranges::any_of(statuses, [](const NodeStatus& status) {
+           return status.member && status.member->has_data && status.member->get_disk_damage().empty();
+         });
 }
 
 void RestartCoordinator::restart_cluster(const std::vector<NodeStatus>& statuses) {
@@ -65,16 +62,10 @@ void RestartCoordinator::restart_cluster(const std::vector<NodeStatus>& statuses
   if (const NodeStatus other = peers_.fetch_status(first.node);
       other.member && other.member->incarnation != first.member->incarnation)
     throw ClusterError(fmt::format("another process runs node '{}', at {}", first.node.name, first.node.url));
-  const RestartPlan previous_plan = std::exchange(last_plan_, {});
-  record_failed_round(previous_plan, statuses);
+  record_failed_round(std::exchange(last_plan_, {}), statuses);
   backoff_ = extend_repair_backoff(backoff_);
   next_round_time_ = read_monotonic_clock() + backoff_;
-  run_round(previous_plan, statuses);
-}
-
-bool RestartCoordinator::has_sole_start_failed(const std::vector<NodeStatus>& statuses) const {
-  return last_plan_.starts_alone && is_ledger_unreadable(statuses) &&
-         find_raft_leader(statuses)->member->voter_count == 1;
+  run_round(statuses);
 }
 
 void RestartCoordinator::reset_backoff() {
@@ -92,7 +83,7 @@ void RestartCoordinator::record_failed_round(const RestartPlan& plan, const std:
   }
 }
 
-void RestartCoordinator::run_round(const RestartPlan& previous_plan, const std::vector<NodeStatus>& statuses) {
+void RestartCoordinator::run_round(const std::vector<NodeStatus>& statuses) {
   std::set<std::string> empty_node_names;
   for (const NodeStatus& status : statuses) {
     if (status.member && !status.member->has_data) empty_node_names.insert(status.node.name);
@@ -100,7 +91,6 @@ void RestartCoordinator::run_round(const RestartPlan& previous_plan, const std::
   RestartRound round(peers_, config_.get_config()->nodes, RoundOrigin::kAutomatic, empty_node_names);
   std::vector<NodeDisk> disks = round.get_disks();
   for (NodeDisk& disk : disks) disk.failed_start_count = failed_start_counts_[disk.node_name];
-  discount_sole_start(previous_plan, disks);
   RestartPlan plan = plan_restart(disks);
   if (!plan.problem.empty() && std::ranges::none_of(disks, &NodeDisk::may_have_ledger))
     throw ClusterError(plan.problem);

@@ -13,14 +13,12 @@ class RestartCoordinator {
 
   // Runs a round if it is this node's task and one is due. Throws ClusterError with what the cluster waits for.
   void restart_cluster(const std::vector<NodeStatus>& statuses);
-  // Whether the member that the last round started alone cannot load the ledger. It leads, but needs another round.
-  bool has_sole_start_failed(const std::vector<NodeStatus>& statuses) const;
-  // Call it while the member has a leader.
+  // Call it while the member has a leader and the ledger.
   void reset_backoff();
 
  private:
   void record_failed_round(const RestartPlan& plan, const std::vector<NodeStatus>& statuses);
-  void run_round(const RestartPlan& previous_plan, const std::vector<NodeStatus>& statuses);
+  void run_round(const std::vector<NodeStatus>& statuses);
 
   const LiveConfig& config_;
   PeerClient& peers_;
@@ -34,6 +32,9 @@ class RestartCoordinator {
   int failed_round_count_ = 0;
   std::map<std::string, size_t> failed_start_counts_;
 };
+
+// Whether the only voter cannot load the ledger while another disk may have it. etcd has a leader, but needs a round.
+bool has_sole_start_failed(const std::vector<NodeStatus>& statuses);
 
 // The wait after a failed join or round, which doubles up to a limit.
 Duration extend_repair_backoff(Duration backoff);

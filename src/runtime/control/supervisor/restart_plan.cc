@@ -63,7 +63,7 @@ void add_other_starters(const std::vector<NodeDisk>& disks, RestartPlan& plan) {
   const size_t quorum_size = get_quorum_size(plan.newest_disk);
   std::set<MemberId> other_voters = plan.newest_disk.voters;
   other_voters.erase(plan.newest_disk.member_id);
-  // The first leader commits a change of the voters. An earlier release does not report last_voters.
+  // The first leader commits a change of the voters.
   const std::set<MemberId>& last_voters = plan.newest_disk.last_voters;
   const bool has_pending_change =
       last_voters.contains(plan.newest_disk.member_id) && last_voters != plan.newest_disk.voters;
@@ -143,20 +143,17 @@ RestartPlan plan_restart(std::vector<NodeDisk> disks) {
   RestartPlan plan = plan_from_intact_disks(disks);
   if (!plan.problem.empty() && std::ranges::none_of(disks, &NodeDisk::may_have_ledger))
     return {.problem = "no node has data; create the cluster with 'wovenline control bootstrap'"};
-  // An earlier release cannot start alone.
-  const bool needs_quorum = plan.newest_disk.peer_urls.empty() && plan.empty_starter_count == 0;
   for (const NodeDisk& disk : disks) {
-    if (!needs_quorum && std::ranges::count(plan.starter_names, disk.node_name) > 0 &&
-        has_voter_outside_round(*disk.state, disks))
+    if (std::ranges::count(plan.starter_names, disk.node_name) > 0 && has_voter_outside_round(*disk.state, disks))
       plan.start_alone();
   }
   std::string damages;
   for (const NodeDisk& disk : disks) {
     if (disk.damage.empty()) continue;
     damages += fmt::format("; {}: {}", disk.node_name, disk.damage);
-    if (plan.problem.empty() && disk.state && disk.state->commit_index > plan.newest_disk.last_index)
+    if (plan.problem.empty() && disk.state && disk.state->get_quorum_commit_index() > plan.newest_disk.last_index)
       plan.problem = fmt::format("only the damaged disk of {} has the committed entry {}", disk.node_name,
-                                 disk.state->commit_index);
+                                 disk.state->get_quorum_commit_index());
   }
   if (!plan.problem.empty()) plan.problem += damages;
   return plan;

@@ -66,10 +66,6 @@ void RestartRound::start_member(const std::string& node_name, const StartOrder& 
 }
 
 void RestartRound::execute_plan(const RestartPlan& plan, int timeout_factor) {
-  if (plan.starts_alone && plan.newest_disk.peer_urls.empty()) {
-    throw ClusterError(plan.starter_names.front() +
-                       " must start alone, which loses writes in the release that it runs; upgrade that node");
-  }
   const StartMode mode = plan.starts_alone ? StartMode::kAlone : StartMode::kFromDisk;
   for (const std::string& name : plan.starter_names)
     start_member(name, {.mode = mode, .timeout_factor = timeout_factor});

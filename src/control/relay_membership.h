@@ -1,0 +1,54 @@
+// Which relays are in the ledger's directory: assigns IDs, registers the relays that report, and expires dead ones.
+// Only the leader may call the methods that change the ledger. See journal/relay-membership.md.
+#pragma once
+
+#include "control/admission_config.h"
+#include "control/ledger.h"
+#include "control/relay_registry.h"
+
+namespace wovenline {
+
+class RelayMembership {
+ public:
+  // The references outlive this object.
+  RelayMembership(const AdmissionConfig& config, Ledger& ledger, RelayRegistry& registry)
+      : config_(config), ledger_(ledger), registry_(registry) {}
+
+  // Whether the directory has the report's ID with another generation.
+  bool is_id_in_use(const LoadReport& report) const;
+  bool is_last_relay(RelayId relay) const;
+  // Measures for how long each relay has been absent. Every node calls it at least once per kLoadReportInterval.
+  void observe_relays(Instant now);
+  // For removals that this node has missed, or whose relay was not in the directory.
+  void forget_unlisted_relays(Instant now);
+  // When this node learned of the newest expiry; kDistantPast if there has been none.
+  Instant get_last_expiry_time() const { return last_expiry_time_; }
+
+  // These change the ledger.
+
+  // The ID of contact is ignored. A relay with the addresses of one in the directory gets its generation, so the
+  // request can be repeated. Returns nullopt if the directory is full.
+  std::optional<uint32_t> assign_generation(Instant now, RelayContact contact);
+  // If the directory is full, expires the relay that has been out of contact for longest, or returns false.
+  bool reserve_directory_entry(Instant now);
+  // Ignores a new relay while the directory is full.
+  void register_relay(const RelayContact& contact, uint32_t generation);
+  // Callers can move to a relay that has never reported, so later leaders must know it too.
+  void register_unreporting_relays();
+  void remove_relay(RelayId relay);
+  void expire_absent_relays(Instant now);
+
+ private:
+  void expire_relay(Instant now, RelayId relay);
+
+  const AdmissionConfig& config_;
+  Ledger& ledger_;
+  RelayRegistry& registry_;
+  // The time since each relay's last contact in which its region has reported.
+  std::map<RelayId, Duration> absence_durations_;
+  Instant observation_time_ = kDistantPast;
+  uint64_t seen_expired_count_ = 0;
+  Instant last_expiry_time_ = kDistantPast;
+};
+
+}  // namespace wovenline

@@ -1,0 +1,49 @@
+// A node's part of the event stream: it writes its own log, and notes where the logs of the others continue it.
+#pragma once
+
+#include <deque>
+
+#include "control/call_history.h"
+#include "runtime/control/event_cursor.h"
+
+namespace wovenline {
+
+// One thread calls write_events; the other methods are thread-safe.
+class EventLog {
+ public:
+  EventLog(const std::filesystem::path& directory, uint64_t max_bytes, const std::string& node_name)
+      : files_(directory, max_bytes, node_name) {}
+
+  // events is as in EventBlock. Throws if the write fails, after which readers continue on another node.
+  void write_events(Instant now, std::string events, const HistoryProgress& progress);
+  // The caller has lost events.
+  void record_loss();
+  // The end of another node's log, when that node had applied ledger_sequence.
+  void add_peer_position(Instant now, const EventPosition& position, uint64_t ledger_sequence);
+  EventPage answer_query(Instant now, const EventQuery& query) const;
+
+ private:
+  struct PeerSample {
+    Instant time;
+    EventPosition position;
+    uint64_t ledger_sequence = 0;
+  };
+
+  // Adds to peer_positions_ those that precede no event which this node has yet to write.
+  EventCursor take_passed_samples(Instant now, const HistoryProgress& progress);
+  EventPage read_blocks(EventPosition position) const;
+
+  EventFiles files_;
+  uint64_t loss_count_ = 0;
+  bool is_ledger_loading_ = false;
+  Instant block_time_ = kDistantPast;
+  mutable std::mutex mutex_;
+  std::deque<PeerSample> samples_;
+  // Of the last block.
+  EventCursor peer_positions_;
+  uint64_t ledger_sequence_ = 0;
+  // When the log was last known to be current.
+  Instant progress_time_ = kDistantPast;
+};
+
+}  // namespace wovenline
