@@ -78,6 +78,19 @@ TEST(ReportTest, OutageShowsInItsGroupAndWindowOnly) {
   EXPECT_EQ(report["worst_seconds"].dump(), R"([{"start_s":6,"bad_windows":1,"relays":{"a-0":1,"b-0":1}}])");
 }
 
+TEST(ReportTest, PlayoutFieldsCountLostAudioAndFrozenVideo) {
+  const Json report = ScriptedRun().play_media([](ScriptedPacket& packet) {
+    if (packet.sender_index == 0 && packet.send_time >= 6s && packet.send_time < 7s) packet.copy_count = 0;
+  });
+  EXPECT_EQ(report["audio"]["concealed_percent"], 100.0 * 50 / (4 * 1025));
+  EXPECT_EQ(report["audio"]["playout_bad_window_percent"], 100.0 / 16);
+  EXPECT_EQ(report["audio"]["mean_payload_bytes"], 120);
+  const Json& video = report["video0"];
+  EXPECT_NEAR(video["freezes_per_minute"], 60 / 41.0, 0.01);
+  // The freeze is one frame longer than the run of undecodable frames.
+  EXPECT_NEAR(video["frozen_percent"], 100 - video["decodable_frame_percent"].get<double>() + 100.0 / 1230, 0.01);
+}
+
 TEST(ReportTest, FinalPartialWindowIsDroppedButItsGapCounts) {
   const Json report = ScriptedRun().play_media(make_audio_outage(20s, 30s));
   EXPECT_EQ(report["audio"]["bad_window_percent"], 0);

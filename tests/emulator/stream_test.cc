@@ -1,6 +1,10 @@
+#include <poll.h>
+
 #include <thread>
 
 #include "emulator/emulator_fixture.h"
+#include "lab/network/tcp_endpoint.h"
+#include "net/socket_calls.h"
 #include "runtime/http/http_client.h"
 #include "runtime/http/http_server.h"
 
@@ -36,6 +40,41 @@ TEST_F(EmulatedStreams, AHandshakeAndARequestTakeOneRoundTripEach) {
     ASSERT_TRUE(post_body(client, 10s).has_status(200));
     EXPECT_GE(read_monotonic_clock() - start_time, expected - 1ms);
   }
+}
+
+TEST_F(EmulatedStreams, ACallersConnectionMeetsTheCapAndLossOfItsLinkAndIsCounted) {
+  start_emulator("delay_ms = 5");
+  start_server(kRelayA0, kLabRelayPort);
+  inject_event("at_s = 0\naction = 'set_access'\nregion = 'a'\ncapacity_mbit_s = 4\nloss_percent = 1");
+  std::string body(250'000, '\0');
+  SeededEntropy(1).fill_bytes({reinterpret_cast<uint8_t*>(body.data()), body.size()});
+  HttpClient client({.bind_ip = get_addresses().get_region_caller_ip(0)});
+  const Instant start_time = read_monotonic_clock();
+  EXPECT_TRUE(post_body(client, 60s, body).response.value().body == body);
+  EXPECT_GE(read_monotonic_clock() - start_time, 1s);
+  EXPECT_GT(emulator_->stop_workers().wire.get_total_summary().access_bytes, 2 * body.size());
+}
+
+TEST_F(EmulatedStreams, ACallersResetDiscardsItsBacklogButNotItsSegmentsInFlight) {
+  start_emulator("delay_ms = 5", "delay_ms = 20, reverse_delay_ms = 350, capacity_mbit_s = 0.1, queue_ms = 2000");
+  const FileDescriptor listener = open_tcp_listener(get_listen_address(kRelayA0));
+  FileDescriptor client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const KernelAddress source = to_kernel_address({get_planned_caller_ip(0)}, AF_INET);
+  const KernelAddress destination = to_kernel_address(get_advertised_address(kRelayA0), AF_INET);
+  ASSERT_EQ(bind(client.get(), &source.generic, sizeof source), 0);
+  ASSERT_EQ(connect(client.get(), &destination.generic, sizeof destination), 0);
+  ByteVector bytes(12 * kTcpSegmentSize);
+  ASSERT_EQ(send(client.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
+  pollfd listener_poll{listener.get(), POLLIN};
+  ASSERT_EQ(poll(&listener_poll, 1, 10'000), 1);
+  const FileDescriptor server(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  ASSERT_EQ(recv(server.get(), bytes.data(), 1, MSG_PEEK), 1);
+
+  const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
+  setsockopt(client.get(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof reset_on_close);
+  client = {};
+  // The initial window.
+  EXPECT_EQ(recv(server.get(), bytes.data(), bytes.size(), MSG_WAITALL), 10 * kTcpSegmentSize);
 }
 
 TEST_F(EmulatedStreams, MoreThanAWindowArrivesIntact) {

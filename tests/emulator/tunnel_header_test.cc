@@ -11,6 +11,7 @@ TEST(TunnelHeaderTest, KeepsTimesWhenTheLowBitsOfTheClockWrap) {
   transit.arrival_time = 10030ms;
   transit.copy_count = 3;
   transit.corrupted = true;
+  transit.reorder_delay_us = 45'000;
   const auto header = TunnelHeader::for_datagram(TunnelRecordKind::kDelivery, {}, {}, transit, start_time, 100);
   for (const Duration now : {9980ms, 10010ms, 15000ms}) {
     const Transit received = header.to_transit(now, start_time);
@@ -19,7 +20,7 @@ TEST(TunnelHeaderTest, KeepsTimesWhenTheLowBitsOfTheClockWrap) {
     EXPECT_EQ(received.ip_size, 128);
     EXPECT_EQ(received.copy_count, 3);
     EXPECT_TRUE(received.corrupted);
-    EXPECT_FALSE(received.reordered);
+    EXPECT_EQ(received.reorder_delay_us, 45'000);
   }
 }
 

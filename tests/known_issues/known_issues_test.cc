@@ -57,7 +57,8 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         std::tuple("scenarios/extra/severe_loss_with_jitter.toml", 8, 8),
         std::tuple("tests/independent/reproductions/black_hole_slow_neighbour.toml", 30, 170),
-        std::tuple("tests/independent/reproductions/call_burst_of_two_seconds.toml", 4, 8),
+        std::tuple("tests/independent/reproductions/call_burst_overloads_relay_cpu.toml", 12, 3),
+        std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml", 11, 3),
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
         std::tuple(
             "tests/simulated_system/failover_scenarios/caller_bypasses_a_narrow_trunk_through_the_peers_relay.toml", 4,

@@ -9,6 +9,7 @@
 #include "lab/scenario/scenario_parser.h"
 #include "net/udp_socket.h"
 #include "runtime/http/http_server.h"
+#include "support/proving_handler.h"
 #include "wire/ticket.h"
 
 namespace wovenline {
@@ -41,14 +42,16 @@ calls = [{name = "main", count = 3, from = "a", to = "a", video_kbit_s = [300]}]
                                               .region = "a",
                                               .relays = {{1, "a-0", "a", {silent_relay.get_local_address()}}}});
     const std::string body = Json{{"participants", {{{"ticket", ticket}}, {{"ticket", ticket}}}}}.dump();
-    const HttpServer server({.address = kLoopback}, [&](const HttpRequest& request, const HttpResponder& respond) {
-      EXPECT_EQ(get_header(request.headers, "Authorization"), "Bearer token");
-      const std::string call_id = request.target.substr(request.target.rfind('/') + 1);
-      const std::vector<int>& statuses = scripted_statuses[call_id];
-      const size_t request_index = received_methods[call_id].size();
-      received_methods[call_id].push_back(request.method);
-      respond({.status = request_index < statuses.size() ? statuses[request_index] : 200, .body = body});
-    });
+    const HttpServer server(
+        {.address = kLoopback},
+        add_server_proof("token", [&](const HttpRequest& request, const HttpResponder& respond) {
+          EXPECT_EQ(get_header(request.headers, "Authorization"), "Bearer token");
+          const std::string call_id = request.target.substr(request.target.rfind('/') + 1);
+          const std::vector<int>& statuses = scripted_statuses[call_id];
+          const size_t request_index = received_methods[call_id].size();
+          received_methods[call_id].push_back(request.method);
+          respond({.status = request_index < statuses.size() ? statuses[request_index] : 200, .body = body});
+        }));
     config.control_urls = {"http://" + server.get_local_address().to_string()};
     config.start_time = std::chrono::steady_clock::now();
     const std::atomic<bool> stop_requested = false;

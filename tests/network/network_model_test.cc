@@ -69,6 +69,112 @@ TEST(NetworkModel, AddsTheDelaysOfAllSegments) {
   EXPECT_EQ(network.measure_delay(0s, unlisted_caller, network.get_relay(kA1)), 10ms);
 }
 
+TEST(NetworkModel, ReleasesBatchesPeriodicallyInOneDirection) {
+  TestNetwork network("reverse_batch_ms = 100");
+  std::map<Duration, int> batch_sizes;
+  for (Duration now = -1s; now < 1s; now += 10ms) ++batch_sizes[network.send_datagram(now, kB0, kA0).arrival_time];
+  ASSERT_EQ(batch_sizes.size(), 21);
+  EXPECT_EQ(batch_sizes.rbegin()->first - batch_sizes.begin()->first, 2s);
+  EXPECT_EQ(std::next(batch_sizes.begin())->second, 10);
+  EXPECT_EQ(network.measure_delay(0s, kA0, kB0), 30ms);
+}
+
+TEST(NetworkModel, ReordersByTheConfiguredDelay) {
+  TestNetwork network("reorder_percent = 50, reorder_ms = 45");
+  std::map<Duration, int> delay_counts;
+  for (Duration now{}; now < 1s; now += 1ms) ++delay_counts[network.send_datagram(now).arrival_time - now];
+  EXPECT_NEAR(delay_counts[75ms], 500, 50);
+  EXPECT_EQ(delay_counts[30ms] + delay_counts[75ms], 1000);
+}
+
+TEST(NetworkModel, LossSparesPacketsUpToTheThreshold) {
+  TestNetwork network("loss_percent = 100, loss_above_bytes = 528");
+  EXPECT_EQ(network.send_datagram(0s, kA0, kB0, 528).copy_count, 1);
+  EXPECT_EQ(network.send_datagram(0s, kA0, kB0, 529).copy_count, 0);
+}
+
+TEST(NetworkModel, LossyEcmpMemberTakesTheListeningPortsAndItsShareOfOtherFiveTuples) {
+  TestNetwork network("ecmp_loss_percent = 100, ecmp_members = 5");
+  const auto is_lost = [&](RelayIndex source, RelayIndex destination, uint32_t flow_hash) {
+    Transit transit(0s, 100);
+    transit.flow_hash = flow_hash;
+    ChannelOrder order;
+    return network.shard
+               .transmit_datagram(transit, network.get_relay(source), network.get_relay(destination), order,
+                                  network.random)
+               .copy_count == 0;
+  };
+  EXPECT_TRUE(is_lost(kA0, kB0, 0));
+  int lossy_count = 0;
+  for (uint64_t port = 1; port <= 1000; ++port) {
+    const bool is_lossy = is_lost(kA0, kB0, hash_five_tuple(port, 0));
+    EXPECT_EQ(is_lost(kB0, kA0, hash_five_tuple(0, port)), is_lossy);
+    lossy_count += is_lossy ? 1 : 0;
+  }
+  EXPECT_NEAR(lossy_count, 200, 40);
+}
+
+// Offers 1,000 packets/s of 100 bytes for 10 s, and returns how many arrive.
+int count_delivered_packets(const std::string& access_keys, bool is_tcp) {
+  TestNetwork network("", R"(events = [{ at_s = 0, action = "set_access", group = "main", )" + access_keys + " }]");
+  AccessLink caller(Endpoint::for_caller(0, 0, 0));
+  ChannelOrder order;
+  int delivered_count = 0;
+  for (Duration now{}; now < 10s; now += 1ms) {
+    Transit transit(now, 100);
+    transit.is_tcp = is_tcp;
+    delivered_count +=
+        network.shard.transmit_datagram(transit, caller, network.get_relay(kA0), order, network.random).copy_count;
+  }
+  return delivered_count;
+}
+
+TEST(NetworkModel, UdpPolicersSpareTcp) {
+  EXPECT_NEAR(count_delivered_packets("udp_capacity_mbit_s = 0.056", false), 700, 1);
+  EXPECT_EQ(count_delivered_packets("udp_capacity_mbit_s = 0", false), 0);
+  EXPECT_NEAR(count_delivered_packets("udp_packets_per_second = 250, packet_window_ms = 100", false), 2500, 25);
+  EXPECT_EQ(count_delivered_packets("udp_capacity_mbit_s = 0, udp_packets_per_second = 1", true), 10'000);
+}
+
+TEST(NetworkModel, HostPacketLimitCountsBothDirectionsOfOneRelay) {
+  TestNetwork network(
+      "", R"(events = [{ at_s = 0, until_s = 2, action = "limit_packets", target = "a-0", packets_per_second = 2 }])");
+  EXPECT_TRUE(network.measure_delay(0s, kA0, kB0));
+  EXPECT_TRUE(network.measure_delay(1ms, kC0, kA0));
+  EXPECT_FALSE(network.measure_delay(2ms, kA0, kA1));
+  EXPECT_FALSE(network.measure_delay(3ms, kB0, kA0));
+  EXPECT_TRUE(network.measure_delay(4ms, kA1, kB0));
+  EXPECT_TRUE(network.measure_delay(1s, kA0, kB0));
+}
+
+TEST(NetworkModel, SetAccessSelectsTheRegionAndNetworkOfUnlistedCallers) {
+  TestNetwork network("",
+                      R"(events = [{ at_s = 0, action = "set_access", region = "b", network = 2, delay_ms = 70 }])");
+  AccessLink first_network(Endpoint::for_caller(1, kNoGroup, 1));
+  AccessLink second_network(Endpoint::for_caller(1, kNoGroup, 1, 1));
+  AccessLink other_region(Endpoint::for_caller(0, kNoGroup, 0, 1));
+  EXPECT_EQ(network.measure_delay(0s, first_network, network.get_relay(kB0)), 10ms);
+  EXPECT_EQ(network.measure_delay(0s, second_network, network.get_relay(kB0)), 70ms);
+  EXPECT_EQ(network.measure_delay(0s, other_region, network.get_relay(kA0)), 10ms);
+  EXPECT_EQ(network.shard.get_counters().get_total_summary().access_bytes, 300);
+  EXPECT_EQ(network.shard.get_counters().get_total_summary().second_access_bytes, 200);
+}
+
+TEST(NetworkModel, InjectedTraceIsTheSameAtAnyTimeOfInjection) {
+  const auto list_delays = [](Duration injection_time) {
+    TestNetwork network("");
+    const char* text = R"(events = [{ at_s = 0, action = "set_access", region = "a", trace_model = "weak" }])";
+    network.model.get_timeline().add_events(parse_event_file(text, "-", network.scenario), injection_time);
+    AccessLink caller(Endpoint::for_caller(0, kNoGroup, 0));
+    std::vector<Duration> delays;
+    for (Duration time{}; time < 2s; time += 20ms)
+      delays.push_back(network.measure_delay(injection_time + time, caller, network.get_relay(kA0)).value());
+    return delays;
+  };
+  EXPECT_EQ(list_delays(1s), list_delays(7'654'321us));
+  EXPECT_GT(std::ranges::max(list_delays(1s)), 20ms);
+}
+
 TEST(NetworkModel, JitterIsUniformAndKeepsOrder) {
   TestNetwork network("jitter_ms = 10");
   Duration delay_sum{};

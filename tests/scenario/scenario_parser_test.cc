@@ -135,6 +135,26 @@ TEST(EventFile, HoldsOnlyEvents) {
   EXPECT_THROW(parse_event_file(text + "duration_s = 1", "-", scenario), InputError);
 }
 
+TEST(ScenarioParser, RejectsConditionsThatWouldHaveNoEffect) {
+  const std::string group =
+      "duration_s = 1\nregions = [{ name = 'a' }]\n[[calls]]\nname = 'main'\ncount = 1\nfrom = 'a'\nto = 'a'\n";
+  const std::string event = "[[events]]\nat_s = 0\n";
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"access = { capacity_mbit_s = 1, queue_bytes = 9000 }", "needs a trace"},
+      {"access = { outages_per_minute = 1 }", "needs trace_model"},
+      {"access = { trace_model = 'lte', trace = 'a.up' }", "excludes trace_model"},
+      {"access = { trace_model = '5g' }", "must be one of lte, umts"},
+      {"second_access = { trace = 'missing.up' }", "missing.up"},
+      {"[link_defaults]\ntrace_model = 'lte'", "applies only to access"},
+      {event + "action = 'rebind'\ngroup = 'main'\nnetwork = 2", "has no second_access"},
+      {event + "action = 'rebind'\ngroup = 'main'\nregion = 'a'", "excludes group"},
+      {event + "action = 'stall'\ntarget = 'a'\npercent = 5\nstall_ms = 5\nworker = 1", "events.worker"}};
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { parse_scenario(group + test_case.first, "bad.toml"); },
+                ThrowsMessage<InputError>(HasSubstr(test_case.second)));
+  }
+}
+
 TEST(EventSteps, UndoComesBeforeAStartAtTheSameTime) {
   const std::vector<EventStep> steps = list_event_steps({{.start_time = 2s}, {.start_time = 1s, .end_time = 2s}});
   ASSERT_EQ(steps.size(), 3);

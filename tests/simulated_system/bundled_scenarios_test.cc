@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
+#include <regex>
 #include <sstream>
 
 #include "lab/scenario/scenario_parser.h"
@@ -28,13 +29,13 @@ INSTANTIATE_TEST_SUITE_P(Small, BundledScenario,
                          testing::Values("capacity_fall", "clean", "control_faults", "control_regions", "deadline",
                                          "failover", "first_call", "four_hop_bursts", "four_hop_loss",
                                          "four_hop_single_call", "herding_small", "hop_limit", "mobile_access",
-                                         "overload", "overload_burst", "region_loss"),
+                                         "overload", "overload_burst", "region_loss", "throttled_start"),
                          [](const auto& info) { return info.param; });
 
 INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
                          testing::Values("extra/churn_behind_bottleneck", "faults/adsl_video_never_returns",
                                          "faults/long_audio_frames", "extra/long_audio_frames",
-                                         "extra/region_without_relays"));
+                                         "extra/region_without_relays", "extra/blocked_udp"));
 
 INSTANTIATE_TEST_SUITE_P(Congestion, BundledScenario,
                          testing::Values("extra/audio_overload", "extra/extreme_loss", "extra/severe_loss_with_jitter",
@@ -66,6 +67,20 @@ TEST(FaultSearch, ClockFaultsOnlyAppendEvents) {
       EXPECT_TRUE(untagged_text.starts_with(generate_scenario(seed) + "\n[[events]]")) << seed;
     }
   }
+}
+
+TEST(FaultSearch, ManyWorkersChangeOnlyTheWorkerCountAndAppendAStall) {
+  const std::regex worker_count_line("relay_workers = .*\n");
+  int stall_count = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const std::string text = generate_scenario(seed, ClockFaultKind::kNone, false, true);
+    EXPECT_TRUE(std::regex_replace(text, worker_count_line, "")
+                    .starts_with(std::regex_replace(generate_scenario(seed), worker_count_line, "")));
+    const Scenario scenario = parse_scenario(text, "seed.toml");
+    EXPECT_GE(scenario.relay_worker_count, 8);
+    stall_count += scenario.events.back().worker_index ? 1 : 0;
+  }
+  EXPECT_GE(stall_count, 5);
 }
 
 TEST(FaultSearch, FirstSeedsWithClockOrCpuFaultsBreakNoPromise) {

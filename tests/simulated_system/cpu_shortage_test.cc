@@ -166,6 +166,21 @@ expect = { "audio.on_time_percent" = { min = 100 } })",
   expect_success(simulation.finish_run());
 }
 
+TEST(CpuShortage, PacketLimitOfAllHostsCostsVideoAndNoAudio) {
+  Simulation simulation(parse_scenario(R"(duration_s = 32
+regions = [{ name = "a" }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "all", count = 8, from = "a", to = "b", video_kbit_s = [300, 700, 1500] }]
+events = [{ at_s = 0, action = "limit_packets", target = "*", packets_per_second = 6000, packet_window_ms = 20 }]
+windows = [{ name = "settled", from_s = 20, until_s = 30 }]
+[expect]
+"windows.settled.audio.on_time_percent" = { min = 98 }
+"windows.settled.video0.on_time_percent" = { min = 30 })",
+                                       "test.toml"),
+                        1);
+  expect_success(simulation.finish_run());
+}
+
 TEST(CpuShortage, CallersOfAFailedRelaySpreadOverItsRegionAndReturnAfterItsRestart) {
   Simulation simulation(parse_scenario(R"(duration_s = 22
 warmup_s = 2

@@ -55,9 +55,19 @@ events = [{ at_s = 3, until_s = 4.5, action = "cut_link", between = ["a-0", "a-1
       primaries[index] = simulation.get_caller(index).get_client()->get_statistics().primary_relay;
     return primaries;
   };
+  const auto count_routes_without_trunk = [&] {
+    size_t route_count = 0;
+    for (const RelayIndex relay : {0, 1, 2}) {
+      for (const auto& route : simulation.get_relay(relay).get_relay()->get_status().routes)
+        route_count += route.route.size() == 1;
+    }
+    return route_count;
+  };
   const std::vector<RelayId> assigned_relays = list_primaries(2s);
-  ASSERT_NE(list_primaries(5s), assigned_relays);
+  // A caller either moves, or its peer comes to receive at its relay.
+  ASSERT_TRUE(list_primaries(5s) != assigned_relays || count_routes_without_trunk() > 0);
   EXPECT_EQ(list_primaries(19s), assigned_relays);
+  EXPECT_EQ(count_routes_without_trunk(), 0U);
 }
 
 TEST(FailoverRegression, CallersThatLeaveTheSameBlackHolesMeetAtTheNextRelay) {

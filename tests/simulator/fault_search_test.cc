@@ -89,6 +89,10 @@ TEST(ScenarioGenerator, WritesValidScenariosWithEveryAction) {
              .events)
       actions.insert(event.action);
   }
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    const std::string text = generate_scenario(seed, ClockFaultKind::kNone, false, true);
+    for (const Event& event : parse_scenario(text, "seed.toml").events) actions.insert(event.action);
+  }
   EXPECT_EQ(actions.size(), kEventActionNames.size());
 }
 

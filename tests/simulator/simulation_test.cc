@@ -31,6 +31,17 @@ events = [{ at_s = 1, until_s = 2, action = "kill", target = "a-0" }])";
   EXPECT_NE(simulate_text(text, 4, 2)["audio"], report["audio"]);
 }
 
+TEST(Simulation, TracesTlsAndPacketLimitsGiveOneReportOnAnyNumberOfThreads) {
+  const std::string text = R"(duration_s = 3
+calls = [{ name = "udp", count = 20, from = "a", to = "b", access = { trace_model = "weak" }, second_access = {} },
+         { name = "tls", count = 20, from = "a", to = "b", tls = true, access = { udp_capacity_mbit_s = 0 } }]
+events = [{ at_s = 0, action = "limit_packets", target = "*", packets_per_second = 500 }])";
+  const Json report = simulate_text(text);
+  EXPECT_GT(report["groups"]["tls"]["audio"]["delivered"], 0);
+  EXPECT_LT(report["audio"]["on_time_percent"], 90);
+  EXPECT_EQ(simulate_text(text, 4), report);
+}
+
 TEST(Simulation, AdmissionsWaitForAControlMajority) {
   const Json report = simulate_text(R"(duration_s = 9
 calls = [{ name = "main", count = 1, from = "a", to = "b", start_s = 1 }]

@@ -18,7 +18,8 @@ constexpr EngineNodeId kNodeCount = 40;
 // Records what it receives. With a non-zero interval, it sends to random nodes, with contents that depend on all of it.
 class TestNode final : public SimulatedNode {
  public:
-  using SimulatedNode::set_timer;
+  using SimulatedNode::ports_;
+  using SimulatedNode::set_engine_timer;
 
   void send_to(NodeAddress destination) {
     ByteVector bytes(100 + digest % 1300, static_cast<uint8_t>(digest));
@@ -29,11 +30,13 @@ class TestNode final : public SimulatedNode {
   Duration send_interval{};
   bool sends_to_callers = true;
   std::vector<Duration> arrival_times;
+  std::vector<NetworkPath> sources;
   std::vector<Duration> timer_times;
 
  private:
   void receive_datagram(const NetworkPath& source, MutableBytes datagram) override {
     arrival_times.push_back(get_time());
+    sources.push_back(source);
     const uint64_t byte_sum = std::accumulate(datagram.begin(), datagram.end(), uint64_t{0});
     digest = combine_hashes(combine_hashes(digest, byte_sum), source.remote.ip.to_ipv4() + get_time().count());
   }
@@ -44,7 +47,7 @@ class TestNode final : public SimulatedNode {
     digest = combine_hashes(digest, 1);
     send_to({static_cast<EngineNodeId>(digest % kRelayCount)});
     if (sends_to_callers) send_to({static_cast<EngineNodeId>(digest % kNodeCount)});
-    set_timer(get_time() + send_interval);
+    set_engine_timer(get_time() + send_interval);
   }
 };
 
@@ -114,18 +117,38 @@ TEST(Engine, DeliversAfterTheExactLinkDelay) {
 
 TEST(Engine, DropsWhatIsSentToAnOldAddress) {
   TestMesh mesh("", 1);
-  mesh.engine.schedule_action(6, 5ms, [&] { mesh.nodes[6].set_address_generation(1); });
+  mesh.engine.schedule_action(6, 5ms, [&] { mesh.nodes[6].set_address_generation(0, 1); });
   mesh.engine.schedule_action(0, 0ms, [&] { mesh.nodes[0].send_to({6, 0}); });
   mesh.engine.schedule_action(0, 1ms, [&] { mesh.nodes[0].send_to({6, 1}); });
   mesh.run_until(1s);
   EXPECT_THAT(mesh.nodes[6].arrival_times, ElementsAre(11ms));
 }
 
+TEST(Engine, ReplyReturnsToItsNetworkAndPortUnlessThatIsClosed) {
+  TestMesh mesh("", 1);
+  const SocketAddress relay = to_socket_address({0});
+  const std::array<NetworkPath, 3> paths{
+      {{.remote = relay}, {.remote = relay, .port_index = 1}, {.remote = relay, .network_id = 1}}};
+  mesh.engine.schedule_action(6, 0ms, [&] {
+    for (const NetworkPath& path : paths) mesh.nodes[6].send_datagram(path, to_bytes("request"));
+    mesh.nodes[6].ports_.close_port(0, 0);
+  });
+  mesh.engine.schedule_action(0, 20ms, [&] {
+    for (const NetworkPath& source : mesh.nodes[0].sources) mesh.nodes[0].send_datagram(source, to_bytes("reply"));
+  });
+  mesh.run_until(1s);
+  EXPECT_THAT(mesh.nodes[6].sources, ElementsAre(paths[1], paths[2]));
+  EXPECT_EQ(mesh.nodes[0].sources.at(0).remote.ip, mesh.nodes[0].sources.at(1).remote.ip);
+  EXPECT_NE(mesh.nodes[0].sources.at(0).remote.ip, mesh.nodes[0].sources.at(2).remote.ip);
+  const WireSummary wire = mesh.engine.collect_wire_counters().get_total_summary();
+  EXPECT_EQ(3 * wire.second_access_bytes, wire.access_bytes);
+}
+
 TEST(Engine, OnlyTheLastTimerOfANodeExpires) {
   TestMesh mesh("", 1);
   mesh.engine.schedule_action(0, 0ms, [&] {
-    for (const Duration time : {30ms, 10ms, 20ms}) mesh.nodes[0].set_timer(time);
-    for (const Duration time : {Duration{10ms}, kEndOfTime}) mesh.nodes[1].set_timer(time);
+    for (const Duration time : {30ms, 10ms, 20ms}) mesh.nodes[0].set_engine_timer(time);
+    for (const Duration time : {Duration{10ms}, kEndOfTime}) mesh.nodes[1].set_engine_timer(time);
   });
   mesh.run_until(1s);
   EXPECT_THAT(mesh.nodes[0].timer_times, ElementsAre(20ms));
@@ -139,7 +162,7 @@ TEST(Engine, ResultIsTheSameForAnyThreadCount) {
     for (EngineNodeId index = 0; index < kNodeCount; ++index) {
       mesh.nodes[index].digest = index;
       mesh.nodes[index].send_interval = 250us;
-      mesh.engine.schedule_action(index, 0us, [&mesh, index] { mesh.nodes[index].set_timer(0us); });
+      mesh.engine.schedule_action(index, 0us, [&mesh, index] { mesh.nodes[index].set_engine_timer(0us); });
     }
     mesh.run_until(300ms);
     EXPECT_GT(mesh.engine.collect_wire_counters().get_total_summary().max_queue_drop_percent, 10);
@@ -171,7 +194,7 @@ TEST(Engine, CallersThatRunAheadSeeTheSameDatagramsAtTheSameTimes) {
       mesh.nodes[index].digest = index;
       mesh.nodes[index].send_interval = 700us + index * 13us;
       mesh.nodes[index].sends_to_callers = index < kRelayCount;
-      mesh.engine.schedule_action(index, index * 1100us, [&mesh, index] { mesh.nodes[index].set_timer(0us); });
+      mesh.engine.schedule_action(index, index * 1100us, [&mesh, index] { mesh.nodes[index].set_engine_timer(0us); });
     }
     mesh.run_until(300ms);
     EXPECT_GT(mesh.nodes[kNodeCount - 1].arrival_times.size(), 5);

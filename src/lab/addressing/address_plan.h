@@ -38,8 +38,10 @@ class AddressPlan {
   std::string get_caller_stream_name() const { return "wovenline-callers-" + std::to_string(block_); }
   IpAddress get_listen_ip(size_t node_index) const { return make_ip(kListenOffset + node_index); }
   IpAddress get_advertised_ip(size_t node_index) const { return make_ip(kAdvertisedOffset + node_index); }
-  // Any socket bound to this address is a caller of the region, behind the default access link.
-  IpAddress get_region_caller_ip(size_t region_index) const { return make_ip(kRegionOffset + region_index); }
+  // Any socket bound to this address is a caller of the region. All of them share one access link.
+  IpAddress get_region_caller_ip(size_t region_index, uint8_t network_index = 0) const {
+    return make_ip(kRegionOffset + network_index * kRangeSize + region_index);
+  }
   IpAddress get_translated_ip(uint64_t counter) const {
     return make_ip(kTranslatedOffset + counter % kTranslatedAddressCount);
   }
@@ -48,7 +50,9 @@ class AddressPlan {
   std::optional<size_t> find_node_by_advertised_ip(const IpAddress& ip) const {
     return find_index(ip, kAdvertisedOffset);
   }
-  std::optional<size_t> find_region_by_caller_ip(const IpAddress& ip) const { return find_index(ip, kRegionOffset); }
+  std::optional<size_t> find_region_by_caller_ip(const IpAddress& ip, uint8_t network_index = 0) const {
+    return find_index(ip, kRegionOffset + network_index * kRangeSize);
+  }
 
  private:
   static constexpr uint32_t kListenOffset = 1 * kRangeSize;
@@ -69,14 +73,15 @@ class AddressPlan {
 // A caller of the call plan binds to an address that encodes its index, with any port. Clusters share these addresses:
 // the destination of a datagram selects the cluster.
 inline constexpr uint32_t kFirstPlannedCallerIp = 127U << 24 | (kLastAddressBlock + 1U) << 16;
-inline constexpr uint32_t kMaxPlannedCallerCount = 12'000'000;
+// The size of the range of each of their networks.
+inline constexpr uint32_t kMaxPlannedCallerCount = 6'000'000;
 
-inline IpAddress get_planned_caller_ip(size_t caller_index) {
-  return IpAddress::from_ipv4(kFirstPlannedCallerIp + caller_index);
+inline IpAddress get_planned_caller_ip(size_t caller_index, uint8_t network_index = 0) {
+  return IpAddress::from_ipv4(kFirstPlannedCallerIp + network_index * kMaxPlannedCallerCount + caller_index);
 }
 
-inline std::optional<size_t> find_planned_caller(const IpAddress& ip) {
-  const uint32_t index = ip.to_ipv4() - kFirstPlannedCallerIp;
+inline std::optional<size_t> find_planned_caller(const IpAddress& ip, uint8_t network_index = 0) {
+  const uint32_t index = ip.to_ipv4() - get_planned_caller_ip(0, network_index).to_ipv4();
   return ip.is_ipv4() && index < kMaxPlannedCallerCount ? std::optional<size_t>(index) : std::nullopt;
 }
 

@@ -18,6 +18,9 @@ struct CallerStreamHeader {
   // The advertised address.
   SocketAddress relay;
   uint16_t payload_size = 0;
+  // Of the caller. The port is from SourcePorts.
+  uint8_t network_index = 0;
+  uint8_t port = 0;
 };
 
 }  // namespace wovenline

@@ -35,6 +35,12 @@ void Timeline::add_flow(const Scenario& scenario, const CallPlan& plan, const Fl
       point.group_on_time_packets[group_index][to_index(layer)] += share;
     }
   }
+  for (size_t index = 1; index < flow.route_changes.size(); ++index) {
+    const auto& [time, route_index] = flow.route_changes[index];
+    if (!span.contains_time(time)) continue;
+    const RegionPath path = make_region_path(scenario, plan, flow.sender_index, flow.receiver->routes[route_index]);
+    ++points[time / interval].move_counts[path];
+  }
   std::vector<std::vector<Duration>*> route_times;
   for (const std::vector<RelayId>& route : flow.receiver->routes) {
     route_times.push_back(&path_audio_times[make_region_path(scenario, plan, flow.sender_index, route)]);
@@ -56,6 +62,7 @@ void Timeline::merge_timeline(const Timeline& other) {
         points[index].group_on_time_packets[group_index][layer] += shares[layer];
     }
     points[index].audio_latency.merge_histogram(other.points[index].audio_latency);
+    for (const auto& [path, count] : other.points[index].move_counts) points[index].move_counts[path] += count;
   }
   for (const auto& [path, other_times] : other.path_audio_times) {
     std::vector<Duration>& times = path_audio_times[path];

@@ -17,6 +17,8 @@ struct TimelinePoint {
   // By group index.
   std::map<size_t, LayerShares> group_on_time_packets;
   DurationHistogram audio_latency;
+  // By the path to which the flows moved.
+  std::map<RegionPath, uint64_t> move_counts;
 };
 
 // Packets are assigned to intervals by their send time.

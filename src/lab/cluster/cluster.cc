@@ -14,6 +14,7 @@
 #include "lab/cluster/readiness.h"
 #include "lab/network/network_state.h"
 #include "net/udp_socket.h"
+#include "runtime/http/server_proof.h"
 #include "runtime/support/files.h"
 
 namespace wovenline {
@@ -53,9 +54,12 @@ std::string describe_run(const Scenario& scenario, const ClusterOptions& options
   const auto hash_file = [](const std::filesystem::path& path) {
     return std::to_string(std::hash<std::string>()(read_file(path, SIZE_MAX / 2)));
   };
-  return "program " + hash_file(get_executable_path()) + ", scenario " + hash_file(options.scenario_file) + ", seed " +
-         std::to_string(scenario.seed) + ", machines " + absl::StrJoin(options.machines, ",") +
-         (scenario.rtt_matrix_path.empty() ? "" : ", rtt_matrix " + hash_file(scenario.rtt_matrix_path));
+  std::string description = "program " + hash_file(get_executable_path()) + ", scenario " +
+                            hash_file(options.scenario_file) + ", seed " + std::to_string(scenario.seed) +
+                            ", machines " + absl::StrJoin(options.machines, ",");
+  for (const std::string& path : scenario.list_referenced_files())
+    description += (path == scenario.rtt_matrix_path ? ", rtt_matrix " : ", trace ") + hash_file(path);
+  return description;
 }
 
 // The emulator reads path again. A path through a file descriptor, such as /dev/stdin, names another file there.
@@ -81,7 +85,8 @@ Cluster::Cluster(const Scenario& scenario, const ClusterOptions& options, Interr
                      " nodes and regions");
   }
   require_shared_file(options.scenario_file);
-  if (!scenario.rtt_matrix_path.empty()) require_shared_file(scenario.rtt_matrix_path);
+  std::ranges::for_each(scenario.list_referenced_files(), require_shared_file);
+  reject_simulation_only_events(scenario.events);
   warn_of_small_socket_buffers();
   agree_on_setup(options);
   directory_.write_configuration(get_addresses(), secrets_, options.bypasses_emulator);
@@ -212,6 +217,7 @@ void Cluster::wait_for_relays() {
 // A relay that has no path to the control nodes never reports, so only those with one are waited for.
 void Cluster::wait_for_control_nodes() {
   const NetworkState network(scenario_, {});
+  HttpClient api_client({.create_challenge = make_api_challenge_factory(secrets_.api_token)});
   wait_for_condition("the control nodes to be ready and to hear from the relays", [&] {
     const std::optional<uint32_t> leader = get_leader_index();
     const std::vector<json> replies = fetch_from_all(client_, get_control_urls(), {.target = "/ready"});
@@ -222,7 +228,7 @@ void Cluster::wait_for_control_nodes() {
           network.get_stream_delay(Endpoint::for_relay(scenario_, relay), Endpoint::for_control(scenario_, *leader))
               .has_value();
     }
-    const json status = fetch_from_all(client_, {get_control_urls()[*leader]},
+    const json status = fetch_from_all(api_client, {get_control_urls()[*leader]},
                                        {.target = "/v1/status", .headers = make_bearer_headers(secrets_.api_token)})[0];
     return status.is_object() && (expected_count == 0 || status.value("ready_relay_count", json()) >= expected_count);
   });

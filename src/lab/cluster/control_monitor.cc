@@ -5,6 +5,7 @@
 #include "lab/addressing/http_endpoints.h"
 #include "lab/scenario/scenario.h"
 #include "net/clocks.h"
+#include "runtime/http/server_proof.h"
 
 namespace wovenline {
 namespace {
@@ -16,7 +17,10 @@ constexpr Duration kRequestTimeout = 500ms;
 }  // namespace
 
 ControlMonitor::ControlMonitor(std::vector<std::string> urls, std::string api_token)
-    : urls_(std::move(urls)), api_token_(std::move(api_token)), views_(urls_.size()) {}
+    : urls_(std::move(urls)),
+      api_token_(std::move(api_token)),
+      views_(urls_.size()),
+      client_({.create_challenge = make_api_challenge_factory(api_token_)}) {}
 
 void ControlMonitor::poll_nodes() {
   const Instant now = read_monotonic_clock();

@@ -31,7 +31,7 @@ void InjectionServer::schedule_events(ScenarioSession& session, const std::funct
   for (const Injection& injection : std::exchange(injections_, {})) {
     const Duration time_offset = cluster_.get_scenario_time() + kInjectionLeadTime;
     session.get_cluster().get_emulator().post_request(
-        "/events", {{"text", injection.text}, {"time_offset_us", time_offset.count()}});
+        "/events", {{"text", injection.text}, {"path", injection.path}, {"time_offset_us", time_offset.count()}});
     session.get_player().add_events(injection.events, time_offset, [after_last_step, respond = injection.respond] {
       after_last_step();
       respond({.body = "{}"});
@@ -43,10 +43,11 @@ void InjectionServer::queue_request(HttpRequest request, HttpResponder respond) 
   if (!has_bearer_token(request, cluster_.get_api_token())) {
     return respond(make_error_response(401, "unauthorized", "bad token"));
   }
-  std::vector<Event> events =
-      parse_event_file(request.body, request.find_query_parameter("name").value_or("events"), cluster_.get_scenario());
+  std::string path = request.find_query_parameter("name").value_or("events");
+  std::vector<Event> events = parse_event_file(request.body, path, cluster_.get_scenario());
+  reject_simulation_only_events(events);
   const std::lock_guard lock(mutex_);
-  injections_.push_back({std::move(request.body), std::move(events), std::move(respond)});
+  injections_.push_back({std::move(request.body), std::move(path), std::move(events), std::move(respond)});
 }
 
 int inject_events(const std::string& state_directory, const std::string& event_file) {
@@ -60,9 +61,11 @@ int inject_events(const std::string& state_directory, const std::string& event_f
     throw InputError(cluster_file.string() + " was not written by `wovenline up`");
   }
   const bool uses_standard_input = event_file == "-";
-  const HttpRequest request{
-      "POST", "/events?name=" + encode_percent_escapes(uses_standard_input ? "<stdin>" : event_file),
-      make_bearer_headers(cluster["api_token"]), read_file(uses_standard_input ? "/dev/stdin" : event_file)};
+  // The cluster has another working directory, and resolves the paths of traces against this one.
+  const std::string path = std::filesystem::absolute(uses_standard_input ? "<stdin>" : event_file);
+  const HttpRequest request{"POST", "/events?name=" + encode_percent_escapes(path),
+                            make_bearer_headers(cluster["api_token"]),
+                            read_file(uses_standard_input ? "/dev/stdin" : event_file)};
   const HttpResult result = HttpClient().fetch_response(cluster["launcher_url"], request, kInjectionTimeout);
   if (result.has_status(200)) return 0;
   if (result.has_status(400)) throw InputError(json::parse(result.response->body)["error"]["message"]);

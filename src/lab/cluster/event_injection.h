@@ -17,6 +17,7 @@ class InjectionServer {
  private:
   struct Injection {
     std::string text;
+    std::string path;
     std::vector<Event> events;
     HttpResponder respond;
   };

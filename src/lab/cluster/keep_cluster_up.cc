@@ -20,8 +20,9 @@ json describe_cluster(Cluster& cluster) {
                    {"launcher_url", format_http_url(addresses.get_service_ip(), kLabLauncherPort)},
                    {"emulator_pid", cluster.get_emulator().get_pid()}};
   for (RegionIndex region = 0; region < scenario.regions.size(); ++region) {
-    description["regions"][scenario.regions[region].name]["caller_ip"] =
-        addresses.get_region_caller_ip(region).to_string();
+    description["regions"][scenario.regions[region].name] = {
+        {"caller_ip", addresses.get_region_caller_ip(region).to_string()},
+        {"second_caller_ip", addresses.get_region_caller_ip(region, 1).to_string()}};
   }
   for (LabNodeIndex node = 0; node < get_node_count(scenario); ++node) {
     const std::optional<pid_t> pid = cluster.find_node(node)->get_pid();

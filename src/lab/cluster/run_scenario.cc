@@ -59,6 +59,8 @@ int run_scenario(const ClusterOptions& options) {
   InterruptibleWaiter waiter;
   const Scenario scenario = load_scenario(options.scenario_file, options.seed);
   const CallPlan plan = make_call_plan(scenario, scenario.seed);
+  if (options.multiplexes_callers && std::ranges::any_of(plan.profiles, &MediaProfile::has_tls))
+    throw InputError("--multiplex-callers cannot play a group with tls = true, because its callers have no sockets");
   // An interrupted run must not leave an earlier verdict behind.
   for (std::error_code ignored_error; const char* name : {"report.json", "report.html"})
     std::filesystem::remove(std::filesystem::path(options.directory) / name, ignored_error);

@@ -1,5 +1,6 @@
 #include "lab/emulator/caller_streams.h"
 
+#include "lab/network/source_ports.h"
 #include "runtime/support/logging.h"
 
 namespace wovenline {
@@ -26,13 +27,23 @@ void CallerStreamSet::accept_connection() {
   }
 }
 
+SocketAddress CallerStreamSet::get_caller_address(uint16_t stream_index, const CallerStreamHeader& header) {
+  return {get_planned_caller_ip(header.caller_index, header.network_index),
+          static_cast<uint16_t>(header.port * kMaxStreamCount + stream_index)};
+}
+
 bool CallerStreamSet::send_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes payload) {
-  const std::optional<size_t> caller_index = find_planned_caller(destination.ip);
-  if (!caller_index || destination.port >= stream_count_) return false;
+  const size_t stream_index = destination.port % kMaxStreamCount;
+  const size_t port = destination.port / kMaxStreamCount;
+  if (stream_index >= stream_count_ || port >= SourcePorts::kPortCount) return false;
+  std::optional<size_t> caller_index = find_planned_caller(destination.ip);
+  if (!caller_index) caller_index = find_planned_caller(destination.ip, 1);
+  if (!caller_index) return false;
   const CallerStreamHeader header{.caller_index = static_cast<uint32_t>(*caller_index),
                                   .relay = source,
-                                  .payload_size = static_cast<uint16_t>(payload.size())};
-  streams_[destination.port]->stream.append_record(header, payload, kDistantPast);
+                                  .payload_size = static_cast<uint16_t>(payload.size()),
+                                  .port = static_cast<uint8_t>(port)};
+  streams_[stream_index]->stream.append_record(header, payload, kDistantPast);
   return true;
 }
 

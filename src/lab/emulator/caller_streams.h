@@ -11,7 +11,6 @@ struct CallerStream : PollTarget {
   CallerStream(uint16_t index, FileDescriptor socket)
       : PollTarget{Kind::kCallerStream}, index(index), stream(std::move(socket)) {}
 
-  // The address of a multiplexed caller is its planned IP address, with this as the port.
   uint16_t index;
   RecordStream stream;
 };
@@ -24,6 +23,9 @@ class CallerStreamSet : public PollTarget {
   // For the first poller's thread. It assigns the streams to the pollers in turn.
   void accept_connection();
 
+  // The planned IP address of a multiplexed caller, with a port that encodes its stream and its own port.
+  static SocketAddress get_caller_address(uint16_t stream_index, const CallerStreamHeader& header);
+
   // The methods below are thread-safe.
   // Queues the datagram and returns true if destination is a multiplexed caller.
   bool send_datagram(const SocketAddress& source, const SocketAddress& destination, Bytes payload);
@@ -32,7 +34,8 @@ class CallerStreamSet : public PollTarget {
   uint64_t get_overflow_count() const;
 
  private:
-  // One per thread of the load generator, and below any port that the kernel gives a caller's socket.
+  // One per thread of the load generator. Times SourcePorts::kPortCount, it is below any port that the kernel gives a
+  // caller's socket.
   static constexpr size_t kMaxStreamCount = 256;
 
   std::vector<Poller>& pollers_;

@@ -6,6 +6,7 @@
 
 #include "net/clocks.h"
 #include "runtime/support/logging.h"
+#include "wire/turn_framing.h"
 
 namespace wovenline {
 namespace {
@@ -184,13 +185,16 @@ void DatagramWorker::receive_from_caller_stream(uint16_t stream_index, const Cal
                                                 Bytes payload) {
   const std::optional<size_t> relay = context_.config.addresses.find_node_by_advertised_ip(header.relay.ip);
   if (!relay || *relay >= context_.scenario.relays.size()) return;
-  start_transit(header.send_time, {get_planned_caller_ip(header.caller_index), stream_index},
+  start_transit(header.send_time, CallerStreamSet::get_caller_address(stream_index, header),
                 make_relay_peer(context_, *relay, header.relay.port), payload, nullptr);
 }
 
 DatagramWorker::Channel* DatagramWorker::start_transit(Instant send_time, const SocketAddress& source_address,
                                                        const Peer& destination, Bytes payload, Channel* channel) {
-  const std::optional<Endpoint> endpoint = context_.identify_source(source_address.ip);
+  std::optional<Endpoint> endpoint = context_.identify_source(source_address.ip);
+  // A browser cannot choose its source address.
+  if (!endpoint && destination.endpoint.is_relay() && (is_channel_data(payload) || is_stun(payload)))
+    endpoint = Endpoint::for_caller(destination.endpoint.region, kNoGroup, destination.endpoint.region);
   if (!endpoint || endpoint->kind == Endpoint::Kind::kControl) {
     if (!std::exchange(has_logged_unknown_source_, true)) {
       log_warning("dropping datagrams from an address that is no relay's or caller's",
@@ -206,8 +210,10 @@ DatagramWorker::Channel* DatagramWorker::start_transit(Instant send_time, const 
   }
   ++health_.packet_count;
   if (channel == nullptr || payload.size() > kMaxDatagramSize) return channel;
+  transit.flow_hash = channel->flow_hash;
+  shard_.cross_host(transit, *endpoint, transit.send_time);
   if (endpoint->is_caller())
-    shard_.cross_access_link(transit, channel->source->access_link, LinkDirection::kForward, random_);
+    shard_.cross_access_link(transit, *channel->source->access_link, LinkDirection::kForward, random_);
   cross_mesh(*channel, transit, payload);
   return channel;
 }
@@ -233,6 +239,7 @@ void DatagramWorker::receive_from_tunnel(MachineIndex machine, const TunnelHeade
   Channel* channel = source && destination ? find_channel(*source, *destination) : nullptr;
   if (channel == nullptr) return;
   Transit transit = header.to_transit(clock_.to_scenario_time(now_), clock_.start_time);
+  transit.flow_hash = channel->flow_hash;
   if (header.kind == TunnelRecordKind::kMeshLink) {
     shard_.cross_mesh_link(transit, source->endpoint, destination->endpoint, random_);
   }
@@ -244,7 +251,7 @@ DatagramWorker::Channel* DatagramWorker::find_channel(const Peer& source, const 
   if (entry == channels_.end()) {
     try {
       Channel channel{ports_.get_port(source, index_, destination.machine == local_machine_),
-                      ports_.get_port(destination, index_, false)};
+                      ports_.get_port(destination, index_, false), hash_five_tuple(source, destination)};
       entry = channels_.emplace(std::pair(source, destination), std::move(channel)).first;
     } catch (const std::system_error& error) {
       if (health_.lost_packet_count++ == 0) log_error("cannot open a public port", {{"error", error.what()}});
@@ -285,9 +292,10 @@ void DatagramWorker::schedule_delivery(Channel& channel, Transit transit, Bytes 
     return send_to_machine(destination.machine, TunnelRecordKind::kDelivery, channel, transit, payload);
   }
   if (destination.endpoint.is_caller()) {
-    shard_.cross_access_link(transit, channel.destination->access_link, LinkDirection::kReverse, random_);
+    shard_.cross_access_link(transit, *channel.destination->access_link, LinkDirection::kReverse, random_);
     if (rebinds_->get_generation(destination.endpoint, transit.arrival_time) != destination.generation) return;
   }
+  shard_.cross_host(transit, destination.endpoint, transit.send_time);
   NetworkShard::finish_transit(transit, channel.order);
   const Instant due_time = clock_.to_instant(transit.arrival_time);
   channel.active_until = std::max(channel.active_until, due_time);

@@ -31,6 +31,7 @@ class DatagramWorker {
   struct Channel {
     std::shared_ptr<PublicPort> source;
     std::shared_ptr<PublicPort> destination;
+    uint32_t flow_hash = 0;
     ChannelOrder order;
     // When its last datagram was sent or arrives, whichever is later.
     Instant active_until;

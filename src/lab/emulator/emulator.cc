@@ -31,7 +31,7 @@ void Emulator::start_workers(bool expects_caller_streams) {
 }
 
 EmulatorResults Emulator::stop_workers() {
-  EmulatorResults results{WireCounters(context_.scenario)};
+  EmulatorResults results{stream_proxy_.copy_wire_counters()};
   results.health.lost_packet_count = ports_->get_receive_drop_count();
   for (const auto& worker : workers_) {
     worker->stop_thread();

@@ -35,13 +35,23 @@ std::optional<Endpoint> EmulatorContext::identify_source(const IpAddress& ip) co
   if (const auto node = config.addresses.find_node_by_listen_ip(ip); node && *node < get_node_count(scenario)) {
     return get_node_endpoint(*node);
   }
-  if (const auto region = config.addresses.find_region_by_caller_ip(ip); region && *region < scenario.regions.size()) {
-    return Endpoint::for_caller(*region, kNoGroup, 0);
-  }
-  if (const auto caller = find_planned_caller(ip); caller && *caller < config.planned_callers.size()) {
-    return config.planned_callers[*caller];
+  for (uint8_t network_index = 0; network_index < kLabNetworkCount; ++network_index) {
+    const std::optional<size_t> region = config.addresses.find_region_by_caller_ip(ip, network_index);
+    if (region && *region < scenario.regions.size())
+      return Endpoint::for_caller(*region, kNoGroup, *region, network_index);
+    const std::optional<size_t> caller_index = find_planned_caller(ip, network_index);
+    if (caller_index && *caller_index < config.planned_callers.size()) {
+      const Endpoint& caller = config.planned_callers[*caller_index];
+      return Endpoint::for_caller(caller.region, caller.group, caller.index, network_index);
+    }
   }
   return std::nullopt;
+}
+
+AccessLink& EmulatorContext::get_access_link(const IpAddress& ip, const Endpoint& caller) const {
+  const IpAddress link_ip = identify_source(ip) ? ip : config.addresses.get_region_caller_ip(caller.region);
+  const std::lock_guard lock(access_link_mutex_);
+  return access_links_.try_emplace(link_ip.to_ipv4(), caller).first->second;
 }
 
 }  // namespace wovenline

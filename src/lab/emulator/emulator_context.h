@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <unordered_map>
 #include <vector>
 
 #include "lab/addressing/address_plan.h"
@@ -61,6 +62,9 @@ class EmulatorContext {
   Endpoint get_node_endpoint(LabNodeIndex node_index) const;
   // The node or caller that a local socket bound to ip belongs to.
   std::optional<Endpoint> identify_source(const IpAddress& ip) const;
+  // ip is a caller's. All its UDP sockets and TCP connections share the link.
+  // A TURN client at an unknown address shares the link of its region's caller IP.
+  AccessLink& get_access_link(const IpAddress& ip, const Endpoint& caller) const;
 
   const Scenario& scenario;
   const EmulatorConfig config;
@@ -69,6 +73,8 @@ class EmulatorContext {
   SharedCaps shared_caps;
 
  private:
+  mutable std::mutex access_link_mutex_;
+  mutable std::unordered_map<uint32_t, AccessLink> access_links_;
   mutable std::mutex rebind_mutex_;
   std::shared_ptr<const RebindSchedule> rebind_schedule_;
 };

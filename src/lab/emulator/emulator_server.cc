@@ -76,8 +76,9 @@ json describe_addresses(const Scenario& scenario, const AddressPlan& addresses) 
         {"advertised_ip", addresses.get_advertised_ip(relay).to_string()}};
   }
   for (RegionIndex region = 0; region < scenario.regions.size(); ++region) {
-    description["regions"][scenario.regions[region].name]["caller_ip"] =
-        addresses.get_region_caller_ip(region).to_string();
+    description["regions"][scenario.regions[region].name] = {
+        {"caller_ip", addresses.get_region_caller_ip(region).to_string()},
+        {"second_caller_ip", addresses.get_region_caller_ip(region, 1).to_string()}};
   }
   return description;
 }
@@ -93,8 +94,9 @@ std::optional<json> apply_request(Emulator& emulator, std::string_view path, con
     if (body.contains("cluster_offset_us")) context.clock.set_cluster_offset(get_duration(body, "cluster_offset_us"));
     if (body.contains("start_time_us")) context.clock.set_start_time(get_duration(body, "start_time_us"));
   } else if (path == "/events") {
-    context.add_events(parse_event_file(body.at("text").get<std::string>(), "events", context.scenario),
-                       get_duration(body, "time_offset_us"));
+    context.add_events(
+        parse_event_file(body.at("text").get<std::string>(), body.value("path", "events"), context.scenario),
+        get_duration(body, "time_offset_us"));
   } else if (path == "/leader") {
     context.model.get_timeline().bind_control_leader(get_duration(body, "time_us"), body.at("control_index"));
   } else if (path == "/process") {

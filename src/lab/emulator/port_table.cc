@@ -26,6 +26,17 @@ Peer make_relay_peer(const EmulatorContext& context, RelayIndex relay, uint16_t 
           .machine = static_cast<uint16_t>(context.config.machines.get_node_machine(relay))};
 }
 
+uint32_t hash_five_tuple(const Peer& source, const Peer& destination) {
+  const auto is_listening_port = [](const Peer& peer) {
+    return peer.endpoint.is_relay() && peer.address.port == kLabRelayPort;
+  };
+  const auto get_socket_id = [](const Peer& peer) {
+    return combine_hashes(uint64_t{peer.address.ip.to_ipv4()} << 16 | peer.address.port, peer.generation);
+  };
+  if (is_listening_port(source) && is_listening_port(destination)) return 0;
+  return hash_five_tuple(get_socket_id(source), get_socket_id(destination));
+}
+
 RelaySocket::RelaySocket(const Peer& peer, const UdpSocketOptions& options)
     : PollTarget{Kind::kRelaySocket}, peer(peer), socket(options) {
   set_socket_option(socket.get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
@@ -85,6 +96,7 @@ std::shared_ptr<PublicPort> PortTable::get_port(const Peer& peer, size_t worker_
   if (!port) {
     port = std::make_shared<PublicPort>(peer);
     port->owner_index = worker_index;
+    if (peer.endpoint.is_caller()) port->access_link = &context_.get_access_link(peer.address.ip, peer.endpoint);
   }
   if (needs_socket && port->ip.is_unspecified()) {
     port->owner_index = worker_index;

@@ -22,7 +22,9 @@ struct Peer {
   uint32_t generation = 0;
 
   bool operator==(const Peer& other) const {
-    return address == other.address && machine == other.machine && generation == other.generation;
+    // A TURN client is a caller of each region to whose relays it sends.
+    return address == other.address && endpoint.region == other.endpoint.region && machine == other.machine &&
+           generation == other.generation;
   }
   template <typename State>
   friend State AbslHashValue(State state, const Peer& peer) {
@@ -31,6 +33,9 @@ struct Peer {
 };
 
 Peer make_relay_peer(const EmulatorContext& context, RelayIndex relay, uint16_t port);
+
+// For Transit::flow_hash.
+uint32_t hash_five_tuple(const Peer& source, const Peer& destination);
 
 // What a token of a worker's Poller points to.
 struct PollTarget {
@@ -60,7 +65,7 @@ struct CallerSocket : PollTarget {
 };
 
 struct PublicPort {
-  explicit PublicPort(const Peer& peer) : peer(peer), access_link(peer.endpoint) {}
+  explicit PublicPort(const Peer& peer) : peer(peer) {}
 
   UdpSocket& get_socket(size_t worker_index) const {
     return caller_socket != nullptr ? caller_socket->socket
@@ -76,7 +81,8 @@ struct PublicPort {
   std::vector<std::unique_ptr<RelaySocket>> relay_sockets;
   // The worker that opened it and closes it; nullopt for a port that stays open.
   std::optional<size_t> owner_index;
-  AccessLink access_link;
+  // Null for a relay.
+  AccessLink* access_link = nullptr;
 };
 
 // Thread-safe. Workers use it once per pair of peers, not per datagram.

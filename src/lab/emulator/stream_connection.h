@@ -1,4 +1,5 @@
-// One TCP connection through the emulator: two sockets, joined by a delay line in each direction.
+// One TCP connection through the emulator: two sockets, joined by a delay line in each direction. A caller's data
+// crosses a CallerTcpPath first.
 #pragma once
 
 // Boost.Asio 1.74 uses std::exchange without including this.
@@ -10,12 +11,9 @@
 #include <functional>
 #include <optional>
 
-#include "common/bytes.h"
-#include "common/units.h"
+#include "lab/emulator/caller_tcp_path.h"
 
 namespace wovenline {
-
-enum class StreamDirection : uint8_t { kToServer, kToClient };
 
 struct StreamConditions {
   // By StreamDirection; nullopt while the path is cut. TCP needs both directions, so a one-way cut stops both.
@@ -23,6 +21,9 @@ struct StreamConditions {
   // The client's address has changed, which ends the connection.
   bool is_reset = false;
 };
+
+// For the sockets of a caller's connection, so that its senders notice a backlog on the emulated link.
+inline constexpr int kCallerReceiveBufferSize = 16 << 10;
 
 // It keeps itself alive until both directions have ended. All methods run on the thread of the sockets' io_context.
 class StreamConnection : public std::enable_shared_from_this<StreamConnection> {
@@ -36,6 +37,9 @@ class StreamConnection : public std::enable_shared_from_this<StreamConnection> {
     // Sent to the destination before the client's data.
     ByteVector preamble;
     std::function<StreamConditions()> get_conditions;
+    // Both are null unless the client is a caller.
+    std::unique_ptr<CallerTcpPath> caller_path;
+    std::function<Duration()> get_scenario_time;
   };
 
   StreamConnection(Socket client, Route route);
@@ -63,11 +67,17 @@ class StreamConnection : public std::enable_shared_from_this<StreamConnection> {
     bool is_reading = false;
     bool is_writing = false;
     bool has_input_ended = false;
+    bool has_caller_path_ended = false;
     std::array<uint8_t, 32 << 10> read_buffer;
   };
 
   void connect_server();
   void read_input(DelayLine& line);
+  void queue_output(DelayLine& line, ByteVector data);
+  void advance_caller_path();
+  void reset_on_error(DelayLine& line);
+  // The input of line has failed.
+  void forward_reset(DelayLine& line);
   void write_output(DelayLine& line);
   void wait_until(DelayLine& line, Clock::time_point time, std::function<void()> action);
   void reset_connection();
@@ -79,6 +89,7 @@ class StreamConnection : public std::enable_shared_from_this<StreamConnection> {
   DelayLine to_client_;
   // The client's data cannot leave before the emulated handshake has ended.
   Clock::time_point handshake_end_time_;
+  boost::asio::steady_timer caller_path_timer_;
 };
 
 }  // namespace wovenline

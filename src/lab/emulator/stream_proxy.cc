@@ -1,5 +1,6 @@
 #include "lab/emulator/stream_proxy.h"
 
+#include <future>
 #include <list>
 #include <map>
 #include <thread>
@@ -9,6 +10,7 @@
 #include "net/clocks.h"
 // After stream_connection.h, which prepares the inclusion of Boost.Asio.
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/packaged_task.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -46,13 +48,14 @@ std::optional<SocketAddress> get_remote_address(const Socket& socket) {
 
 class StreamProxy::Implementation {
  public:
-  explicit Implementation(EmulatorContext& context) : context_(context), cursor_(context.model.get_timeline()) {
+  explicit Implementation(EmulatorContext& context) : context_(context), network_(context.model) {
     const std::vector<uint16_t> control_ports{kLabControlApiPort, kLabEtcdPeerPort};
     for (LabNodeIndex node = 0; node < get_node_count(context.scenario); ++node) {
       const bool is_relay = node < context.scenario.relays.size();
       for (const uint16_t port : is_relay ? context.config.relay_tcp_ports : control_ports) {
         add_listener({context.config.addresses.get_advertised_ip(node), port},
                      [this, node, port](Socket client) { identify_client(std::move(client), node, port); });
+        if (is_relay) listeners_.back().acceptor.set_option(Socket::receive_buffer_size(kCallerReceiveBufferSize));
       }
     }
     if (const MachineLayout& machines = context.config.machines; machines.is_distributed()) {
@@ -69,6 +72,11 @@ class StreamProxy::Implementation {
 
   void set_node_process(LabNodeIndex node_index, pid_t pid) {
     asio::post(lookup_thread_, [this, node_index, pid] { node_processes_[node_index] = pid; });
+  }
+
+  WireCounters copy_wire_counters() {
+    return asio::post(io_context_, std::packaged_task<WireCounters()>([this] { return network_.get_counters(); }))
+        .get();
   }
 
  private:
@@ -102,7 +110,13 @@ class StreamProxy::Implementation {
     if (address->ip == context_.config.addresses.get_service_ip())
       return forward_client(std::move(client), Endpoint{}, node, port);
     if (const std::optional<Endpoint> source = context_.identify_source(address->ip)) {
-      return forward_client(std::move(client), *source, node, port);
+      return forward_client(std::move(client), *source, node, port,
+                            source->is_caller() ? &context_.get_access_link(address->ip, *source) : nullptr);
+    }
+    if (const Endpoint destination = context_.get_node_endpoint(node);
+        destination.is_relay() && port == kLabRelayPort) {
+      const Endpoint caller = Endpoint::for_caller(destination.region, kNoGroup, destination.region);
+      return forward_client(std::move(client), caller, node, port, &context_.get_access_link(address->ip, caller));
     }
     // Reading /proc takes milliseconds, which must not delay other connections.
     asio::post(lookup_thread_, [this, client = std::move(client), address = *address, node, port]() mutable {
@@ -139,21 +153,28 @@ class StreamProxy::Implementation {
   }
 
   StreamConditions get_conditions(const Endpoint& source, const Endpoint& destination, uint32_t generation) {
-    if (source.kind == Endpoint::Kind::kBackend) return {.delays = {{0us, 0us}}};
-    const NetworkState& state = cursor_.get_state(get_scenario_time());
+    const bool is_reset = source.is_caller() && get_generation(source) != generation;
+    const bool has_caller_path = source.is_caller() && destination.is_relay();
+    if (source.kind == Endpoint::Kind::kBackend || has_caller_path) return {{{0us, 0us}}, is_reset};
+    const NetworkState& state = network_.get_state(get_scenario_time());
     const std::optional<Duration> forward = state.get_stream_delay(source, destination);
     const std::optional<Duration> reverse = state.get_stream_delay(destination, source);
-    StreamConditions conditions{.is_reset = source.is_caller() && get_generation(source) != generation};
-    if (forward && reverse) conditions.delays = {*forward, *reverse};
-    return conditions;
+    if (!forward || !reverse) return {std::nullopt, is_reset};
+    return {{{*forward, *reverse}}, is_reset};
   }
 
-  void forward_client(Socket client, const Endpoint& source, LabNodeIndex node, uint16_t port) {
+  void forward_client(Socket client, const Endpoint& source, LabNodeIndex node, uint16_t port,
+                      AccessLink* access_link = nullptr) {
     const TunnelPreamble preamble{node, port, choose_public_ip(source).to_ipv4()};
     StreamConnection::Route route = make_local_route(preamble);
     route.get_conditions = [this, source, node, generation = get_generation(source)] {
       return get_conditions(source, context_.get_node_endpoint(node), generation);
     };
+    if (access_link != nullptr && context_.get_node_endpoint(node).is_relay()) {
+      route.caller_path = std::make_unique<CallerTcpPath>(network_, *access_link, context_.get_node_endpoint(node),
+                                                          combine_hashes(context_.scenario.seed, translation_count_));
+      route.get_scenario_time = [this] { return get_scenario_time(); };
+    }
     if (const MachineLayout& machines = context_.config.machines; !machines.is_local_node(node)) {
       const auto* preamble_bytes = reinterpret_cast<const uint8_t*>(&preamble);
       route.preamble.assign(preamble_bytes, preamble_bytes + sizeof preamble);
@@ -188,7 +209,7 @@ class StreamProxy::Implementation {
   }
 
   EmulatorContext& context_;
-  NetworkCursor cursor_;
+  NetworkShard network_;
   asio::io_context io_context_{1};
   std::list<Listener> listeners_;
   uint64_t translation_count_ = 0;
@@ -201,6 +222,8 @@ class StreamProxy::Implementation {
 StreamProxy::StreamProxy(EmulatorContext& context) : implementation_(std::make_unique<Implementation>(context)) {}
 
 StreamProxy::~StreamProxy() = default;
+
+WireCounters StreamProxy::copy_wire_counters() { return implementation_->copy_wire_counters(); }
 
 void StreamProxy::set_node_process(LabNodeIndex node_index, pid_t pid) {
   implementation_->set_node_process(node_index, pid);

@@ -1,4 +1,5 @@
-// The emulator's TCP path. It applies delay, cuts and partitions; loss, jitter and caps apply to datagrams only.
+// The emulator's TCP path. A caller's connection to a relay meets all link conditions. Others meet only delay, cuts and
+// partitions.
 #pragma once
 
 #include <sys/types.h>
@@ -16,6 +17,7 @@ class StreamProxy {
   // A connection from 127.0.0.1 belongs to the node if process pid, or one of its descendants, holds it. Any other
   // such connection is the backend's, which reaches every node.
   void set_node_process(LabNodeIndex node_index, pid_t pid);
+  WireCounters copy_wire_counters();
 
  private:
   class Implementation;

@@ -20,10 +20,10 @@ TunnelHeader TunnelHeader::for_datagram(TunnelRecordKind kind, const Peer& sourc
           .destination = TunnelPeer::from_peer(destination),
           .send_time_us = static_cast<uint32_t>((transit.send_time + start_time).count()),
           .arrival_time_us = static_cast<uint32_t>((transit.arrival_time + start_time).count()),
+          .reorder_delay_us = transit.reorder_delay_us,
           .payload_size = static_cast<uint16_t>(payload_size),
           .kind = kind,
           .copy_count = transit.copy_count,
-          .reordered = transit.reordered,
           .corrupted = transit.corrupted};
 }
 
@@ -34,7 +34,7 @@ Transit TunnelHeader::to_transit(Duration now, Duration start_time) const {
   Transit transit(expand_time(send_time_us), payload_size + IpAddress::from_ipv4(source.ipv4).get_header_size());
   transit.arrival_time = expand_time(arrival_time_us);
   transit.copy_count = copy_count;
-  transit.reordered = reordered;
+  transit.reorder_delay_us = reorder_delay_us;
   transit.corrupted = corrupted;
   return transit;
 }

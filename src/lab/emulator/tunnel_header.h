@@ -37,10 +37,10 @@ struct TunnelHeader {
   // The low bits of the cluster clock.
   uint32_t send_time_us = 0;
   uint32_t arrival_time_us = 0;
+  uint32_t reorder_delay_us = 0;
   uint16_t payload_size = 0;
   TunnelRecordKind kind = TunnelRecordKind::kMeshLink;
   uint8_t copy_count : 6 = 0;
-  bool reordered : 1 = false;
   bool corrupted : 1 = false;
 };
 

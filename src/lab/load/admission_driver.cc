@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/addressing/http_endpoints.h"
+#include "runtime/http/server_proof.h"
 
 namespace wovenline {
 namespace {
@@ -29,7 +30,8 @@ AdmissionDriver::AdmissionDriver(const LoadContext& context, std::function<void(
           std::min(kTotalConnectionCount / context.config.share_count, HttpClientConfig{}.max_connections_per_origin)),
       sent_counts_(context.config.control_urls.size()),
       is_failing_(context.config.control_urls.size()),
-      client_({.bind_ip = context.config.backend_ip}) {
+      client_({.bind_ip = context.config.backend_ip,
+               .create_challenge = make_api_challenge_factory(context.config.api_token)}) {
   const LoadConfig& config = context.config;
   if (config.share_index == config.share_count) return;
   for (size_t index = config.share_index; index < context.plan.calls.size(); index += config.share_count) {

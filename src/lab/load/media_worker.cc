@@ -114,7 +114,7 @@ void MediaWorker::read_stream() {
     pending_index = header.caller_index;
     const auto entry = callers_.find(header.caller_index);
     if (entry != callers_.end())
-      static_cast<MultiplexedCaller&>(*entry->second.caller).receive_datagram(header.relay, payload);
+      static_cast<MultiplexedCaller&>(*entry->second.caller).receive_datagram(header, payload);
   });
   if (pending_index) process_caller(*pending_index, true);
   if (stream_->has_failed()) throw std::runtime_error("the emulator closed the stream of the multiplexed callers");

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "lab/addressing/caller_stream_header.h"
 #include "net/clocks.h"
 
 namespace wovenline {
@@ -20,19 +19,24 @@ MultiplexedCaller::MultiplexedCaller(const LoadContext& context, CallerThreadSta
     : LoadCaller(context, thread_state, caller_index),
       caller_index_(caller_index),
       stream_(stream),
-      client_(make_client_config(), decode_ticket(ticket), read_local_time(), entropy_) {}
+      client_(make_client_config(), decode_ticket(ticket), read_local_time(), entropy_) {
+  if (context.plan.profiles[context.plan.get_call(caller_index).group_index].has_second_network)
+    client_.set_network(1, {.has_ipv6 = false, .is_metered = true});
+}
 
 MultiplexedCaller::~MultiplexedCaller() { client_.close_call(read_local_time(), *this); }
 
 ClientConfig MultiplexedCaller::make_client_config() {
-  return {.has_ipv6 = false, .observe_discarded_packet = [this](Layer layer, Bytes payload) {
-            application_.record_discard(context_.read_time(), layer, payload);
-          }};
+  return {.first_network = {.has_ipv6 = false},
+          .observe_discarded_packet =
+              [this](Layer layer, Bytes payload) { application_.record_discard(context_.read_time(), layer, payload); },
+          .close_udp_port = [this](NetworkId id, uint8_t port_index) { ports_.close_port(id, port_index); }};
 }
 
-void MultiplexedCaller::receive_datagram(const SocketAddress& relay, MutableBytes datagram) {
+void MultiplexedCaller::receive_datagram(const CallerStreamHeader& header, MutableBytes datagram) {
   if (!std::exchange(is_prefetched_, true)) client_.prefetch_state();
-  client_.receive_datagram(read_local_time(), {.remote = relay}, datagram);
+  if (const std::optional<NetworkPath> source = ports_.find_path(header.port, header.relay))
+    client_.receive_datagram(read_local_time(), *source, datagram);
 }
 
 Duration MultiplexedCaller::process_events(bool) {
@@ -57,7 +61,8 @@ Duration MultiplexedCaller::process_events(bool) {
 MutableBytes MultiplexedCaller::begin_datagram() { return send_buffer; }
 
 void MultiplexedCaller::commit_datagram(const NetworkPath& path, size_t size) {
-  const CallerStreamHeader header{read_monotonic_clock(), caller_index_, path.remote, static_cast<uint16_t>(size)};
+  const CallerStreamHeader header{read_monotonic_clock(),      caller_index_,   path.remote,
+                                  static_cast<uint16_t>(size), path.network_id, ports_.get_port(path)};
   stream_.append_record(header, {send_buffer.data(), size}, kDistantPast);
 }
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include "client/client.h"
+#include "lab/addressing/caller_stream_header.h"
 #include "lab/addressing/record_stream.h"
 #include "lab/load/load_caller.h"
+#include "lab/network/source_ports.h"
 #include "wire/crypto.h"
 
 namespace wovenline {
@@ -16,7 +18,7 @@ class MultiplexedCaller final : public LoadCaller, private DatagramSink {
   ~MultiplexedCaller() override;
 
   // Call process_events afterwards.
-  void receive_datagram(const SocketAddress& relay, MutableBytes datagram);
+  void receive_datagram(const CallerStreamHeader& header, MutableBytes datagram);
   Duration process_events(bool is_readable) override;
 
  private:
@@ -26,6 +28,7 @@ class MultiplexedCaller final : public LoadCaller, private DatagramSink {
 
   const CallerIndex caller_index_;
   RecordStream& stream_;
+  SourcePorts ports_;
   SystemEntropy entropy_;
   Client client_;
   // Since the last process_events.

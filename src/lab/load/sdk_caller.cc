@@ -24,8 +24,7 @@ SdkCaller::SdkCaller(const LoadContext& context, CallerThreadState& thread_state
   options.ticket = ticket.c_str();
   options.bind_ip = bind_ip.c_str();
   options.use_application_loop = 1;
-  // The emulator applies a scenario's link conditions to datagrams only.
-  options.disable_tls = 1;
+  options.disable_tls = context.plan.get_profile(caller_index).has_tls ? 0 : 1;
   options.user_data = this;
   options.on_packet = [](void* user_data, const wovenline_packet* packet) {
     to_caller(user_data).handle_packet(*packet);
@@ -40,6 +39,10 @@ SdkCaller::SdkCaller(const LoadContext& context, CallerThreadState& thread_state
     return to_caller(user_data).read_local_time().time_since_epoch().count();
   };
   check_result(wovenline_open_call(&options, &call_), "wovenline_open_call");
+  if (!context.plan.profiles[context.plan.get_call(caller_index).group_index].has_second_network) return;
+  uint32_t network_id = 0;
+  check_result(wovenline_add_network(call_, get_planned_caller_ip(caller_index, 1).to_string().c_str(), 1, &network_id),
+               "wovenline_add_network");
 }
 
 SdkCaller::~SdkCaller() {

@@ -36,8 +36,12 @@ NetworkState::NetworkState(const Scenario& scenario, const std::vector<const Net
     connect_regions(link.regions[0], link.regions[1], link.forward);
     connect_regions(link.regions[1], link.regions[0], link.reverse);
   }
-  for (const CallGroup& group : scenario.groups)
-    group_access_.push_back({.variants = {{group.uplink, group.downlink}}});
+  const auto add_group = [&](const CallGroup& group) {
+    group_access_.push_back({GroupAccess{.variants = {{group.uplink, group.downlink}}},
+                             GroupAccess{.variants = {{group.second_uplink, group.second_downlink}}}});
+  };
+  std::ranges::for_each(scenario.groups, add_group);
+  add_group(CallGroup{});
 
   for (const NetworkEvent* active : active_events) {
     const Event& event = active->event;
@@ -45,6 +49,8 @@ NetworkState::NetworkState(const Scenario& scenario, const std::vector<const Net
       add_partition(*active);
     } else if (event.action == EventAction::kSetAccess) {
       apply_access_event(event);
+    } else if (event.action == EventAction::kLimitPackets) {
+      for (const RelayIndex relay : scenario.list_relays(event.target)) host_packet_limits_[relay] = event.packet_limit;
     } else if (event.action == EventAction::kBrownout) {
       for (RegionIndex other = 0; other < region_count; ++other) {
         if (other == event.target.index) continue;
@@ -85,7 +91,7 @@ void NetworkState::apply_relay_link_event(const Event& event, RelayIndex source,
 }
 
 void NetworkState::apply_access_event(const Event& event) {
-  GroupAccess& access = group_access_[event.callers.group];
+  GroupAccess& access = group_access_[to_access_index(event.callers.group)][event.callers.network_index];
   access.variant_indexes.resize(event.callers.caller_count);
   std::vector<std::optional<uint32_t>> changed_indexes(access.variants.size());
   for (uint32_t caller = 0; caller < event.callers.caller_count; ++caller) {
@@ -95,6 +101,8 @@ void NetworkState::apply_access_event(const Event& event) {
       std::array<LinkConditions, 2> variant = access.variants[access.variant_indexes[caller]];
       event.settings.apply_to(variant[0], LinkDirection::kForward);
       event.settings.apply_to(variant[1], LinkDirection::kReverse);
+      if (event.settings.trace) variant[0].trace_start_time = event.start_time;
+      if (event.settings.trace || event.settings.reverse_trace) variant[1].trace_start_time = event.start_time;
       changed_index = access.variants.size();
       access.variants.push_back(variant);
     }
@@ -137,9 +145,7 @@ const LinkState* NetworkState::find_relay_link(RelayIndex source, RelayIndex des
 }
 
 const LinkConditions& NetworkState::get_access_conditions(const Endpoint& caller, LinkDirection direction) const {
-  static constexpr LinkConditions kCleanAccess{.delay = kDefaultAccessDelay};
-  if (caller.group == kNoGroup) return kCleanAccess;
-  const GroupAccess& access = group_access_[caller.group];
+  const GroupAccess& access = group_access_[to_access_index(caller.group)][caller.network_index];
   const uint32_t variant = caller.index < access.variant_indexes.size() ? access.variant_indexes[caller.index] : 0;
   return access.variants[variant][static_cast<size_t>(direction)];
 }
@@ -153,7 +159,7 @@ bool NetworkState::is_partitioned(const Endpoint& source, const Endpoint& destin
 }
 
 const LinkState& NetworkState::get_mesh_link(const Endpoint& source, const Endpoint& destination) const {
-  static constexpr LinkState kLocalLink{.exists = true, .connected = true};
+  static const LinkState kLocalLink{.exists = true, .connected = true};
   if (source.is_relay() && destination.is_relay()) {
     if (const LinkState* link = find_relay_link(source.index, destination.index)) return *link;
   } else if (source.region == destination.region) {

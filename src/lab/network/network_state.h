@@ -43,6 +43,11 @@ class NetworkState {
   // The link that traffic crosses besides access links. Both endpoints have a region.
   const LinkState& get_mesh_link(const Endpoint& source, const Endpoint& destination) const;
   const LinkConditions& get_access_conditions(const Endpoint& caller, LinkDirection direction) const;
+  // Null unless a limit_packets event names relay.
+  const PacketRateLimit* find_host_packet_limit(RelayIndex relay) const {
+    const auto entry = host_packet_limits_.find(relay);
+    return entry == host_packet_limits_.end() ? nullptr : &entry->second;
+  }
 
   // Whether a datagram can pass: the link exists, and no cut or partition is in the way.
   bool is_reachable(const Endpoint& source, const Endpoint& destination) const;
@@ -59,7 +64,7 @@ class NetworkState {
   std::optional<Duration> get_shortest_delay(const Endpoint& sender, const Endpoint& receiver) const;
 
  private:
-  // The access conditions of a group. Each variant is an uplink and a downlink.
+  // The conditions of one network of a group's callers. Each variant is an uplink and a downlink.
   struct GroupAccess {
     std::vector<std::array<LinkConditions, 2>> variants;
     // Per caller; empty if all callers use variants[0].
@@ -77,13 +82,16 @@ class NetworkState {
 
   void apply_link_event(const Event& event, RegionIndex source, RegionIndex destination, LinkDirection direction);
   void apply_relay_link_event(const Event& event, RelayIndex source, RelayIndex destination, LinkDirection direction);
+  size_t to_access_index(GroupIndex group) const { return std::min<size_t>(group, scenario_.groups.size()); }
   void apply_access_event(const Event& event);
   void add_partition(const NetworkEvent& event);
 
   const Scenario& scenario_;
   std::vector<LinkState> region_links_;
   std::map<std::pair<RelayIndex, RelayIndex>, LinkState> relay_links_;
-  std::vector<GroupAccess> group_access_;
+  // Per group, with kNoGroup last.
+  std::vector<std::array<GroupAccess, kLabNetworkCount>> group_access_;
+  std::map<RelayIndex, PacketRateLimit> host_packet_limits_;
   std::vector<Partition> partitions_;
   mutable std::once_flag shortest_delays_flag_;
   mutable std::vector<std::optional<Duration>> shortest_delays_;

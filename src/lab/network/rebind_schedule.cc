@@ -17,7 +17,7 @@ uint32_t RebindSchedule::get_generation(const Endpoint& caller, Duration time) c
     const Rebind& rebind = rebinds_[index];
     const bool is_active = rebind.start_time <= time && time < rebind.end_time;
     if (is_active && rebind.start_time >= latest_start_time && rebind.callers.group == caller.group &&
-        rebind.callers.contains_caller(caller.index)) {
+        rebind.callers.network_index == caller.network_index && rebind.callers.contains_caller(caller.index)) {
       generation = index + 1;
       latest_start_time = rebind.start_time;
     }

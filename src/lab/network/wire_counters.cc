@@ -35,8 +35,12 @@ WireCounters::WireCounters(const Scenario& scenario)
   for (Span& span : spans_) span.pair_bits.resize(scenario.relays.size() * scenario.relays.size() / 64 + 1);
 }
 
-void WireCounters::record_access_datagram(Duration time, size_t ip_size) {
-  for (Span& span : spans_) span.access_bytes += span.contains_time(time) ? ip_size : 0;
+void WireCounters::record_access_datagram(Duration time, size_t ip_size, uint8_t network_index) {
+  for (Span& span : spans_) {
+    if (!span.contains_time(time)) continue;
+    span.access_bytes += ip_size;
+    if (network_index != 0) span.second_access_bytes += ip_size;
+  }
 }
 
 void WireCounters::record_competing_bytes(Duration time, const CompetingBytes& bytes) {
@@ -77,6 +81,7 @@ void WireCounters::merge_counters(const WireCounters& other) {
     const Span& added = other.spans_[index];
     span.relay_bytes += added.relay_bytes;
     span.access_bytes += added.access_bytes;
+    span.second_access_bytes += added.second_access_bytes;
     span.competing_bytes += added.competing_bytes;
     std::transform(span.pair_bits.begin(), span.pair_bits.end(), added.pair_bits.begin(), span.pair_bits.begin(),
                    std::bit_or());
@@ -100,6 +105,7 @@ nlohmann::json WireCounters::to_json() const {
   for (const Span& span : spans_) {
     json["spans"].push_back({{"relay_bytes", span.relay_bytes},
                              {"access_bytes", span.access_bytes},
+                             {"second_access_bytes", span.second_access_bytes},
                              {"competing_bytes", span.competing_bytes},
                              {"pair_bits", span.pair_bits}});
   }
@@ -121,6 +127,7 @@ void WireCounters::merge_json(const nlohmann::json& json) {
       const nlohmann::json& span = json.at("spans").at(index);
       span.at("relay_bytes").get_to(other.spans_[index].relay_bytes);
       span.at("access_bytes").get_to(other.spans_[index].access_bytes);
+      span.at("second_access_bytes").get_to(other.spans_[index].second_access_bytes);
       span.at("competing_bytes").get_to(other.spans_[index].competing_bytes);
       read_array(span, "pair_bits", other.spans_[index].pair_bits);
     }
@@ -137,8 +144,10 @@ bool WireCounters::has_pair(const Span& span, RelayIndex source, RelayIndex dest
 
 // The per-second maxima cover every second that overlaps the span.
 WireSummary WireCounters::summarize_span(const Span& span) const {
-  WireSummary summary{
-      .relay_bytes = span.relay_bytes, .access_bytes = span.access_bytes, .competing_bytes = span.competing_bytes};
+  WireSummary summary{.relay_bytes = span.relay_bytes,
+                      .access_bytes = span.access_bytes,
+                      .second_access_bytes = span.second_access_bytes,
+                      .competing_bytes = span.competing_bytes};
   for (RelayIndex first = 0; first < scenario_->relays.size(); ++first) {
     for (RelayIndex second = 0; second < first; ++second) {
       summary.relay_pair_count += has_pair(span, first, second) || has_pair(span, second, first) ? 1 : 0;

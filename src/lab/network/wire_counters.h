@@ -12,6 +12,8 @@ namespace wovenline {
 struct WireSummary {
   uint64_t relay_bytes = 0;
   uint64_t access_bytes = 0;
+  // The part of access_bytes on second networks.
+  uint64_t second_access_bytes = 0;
   CompetingBytes competing_bytes;
   uint64_t relay_pair_count = 0;
   // nullopt if no link between regions was offered anything.
@@ -31,7 +33,7 @@ class WireCounters {
   // scenario outlives the counters.
   explicit WireCounters(const Scenario& scenario);
 
-  void record_access_datagram(Duration time, size_t ip_size);
+  void record_access_datagram(Duration time, size_t ip_size, uint8_t network_index = 0);
   void record_competing_bytes(Duration time, const CompetingBytes& bytes);
   void record_relay_datagram(Duration time, RelayIndex source, RelayIndex destination, size_t ip_size);
   // A datagram to a relay of a region without a link. It counts as sent, but no link is offered it.
@@ -58,6 +60,7 @@ class WireCounters {
     Duration end_time{};
     uint64_t relay_bytes = 0;
     uint64_t access_bytes = 0;
+    uint64_t second_access_bytes = 0;
     CompetingBytes competing_bytes;
     // One bit per ordered relay pair.
     std::vector<uint64_t> pair_bits;

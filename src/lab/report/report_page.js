@@ -268,9 +268,8 @@ function createLineChart(title, unit, series, interval) {
 function addCharts() {
   const interval = timeline.interval_s;
   const missedAudio = timeline.on_time_percent.audio.map((value) => value === null ? null : 100 - value);
-  const getLinkSeries = (field) => timeline.link_loads.map((link) => [formatPath(link.regions), link[field]]);
+  const getPathSeries = (paths, field) => paths.map((path) => [formatPath(path.regions), path[field]]);
   const groups = Object.entries(timeline.group_on_time_percent);
-  const hasDrops = timeline.link_loads.some((link) => link.drop_percent.some((value) => value > 0));
   addSection("Over time",
     createHtml("div", { class: "muted" }, "Packets count at the time that they were sent. Click a chart to select a time; the legends show its values."),
     ...(timeline.faults.length > 0 ? createFaultChart() : []),
@@ -279,8 +278,9 @@ function addCharts() {
       createLineChart(`On time in group ${name}`, "%", Object.entries(layers), interval)),
     ...createLineChart("Audio missed", "%", [["audio", missedAudio]], interval),
     ...createLineChart("Audio latency", " ms", Object.entries(timeline.latency_ms), interval),
-    ...createLineChart("Load offered to the busiest links", " Mbit/s", getLinkSeries("mbit_s"), 1),
-    ...(hasDrops ? createLineChart("Dropped by the caps of those links", "%", getLinkSeries("drop_percent"), 1) : []));
+    ...createLineChart("Load offered to the busiest links", " Mbit/s", getPathSeries(timeline.link_loads, "mbit_s"), 1),
+    ...createLineChart("Dropped by the caps of the worst links", "%", getPathSeries(timeline.link_drops, "drop_percent"), 1),
+    ...createLineChart("Moves, by the new path", ` per ${interval} s`, getPathSeries(timeline.moves, "count"), interval));
 }
 
 function addBreakdown() {
@@ -293,9 +293,10 @@ function addBreakdown() {
     scopes.push([`window ${name}`, fields]);
     addGroups(`window ${name}, `, fields.groups);
   }
-  addSection("Groups and windows", createTable(["Scope", ...LAYERS.map((layer) => `${layer} on time`), "Bad windows", "Longest gap", "Moves per flow"],
+  addSection("Groups and windows", createTable(["Scope", ...LAYERS.map((layer) => `${layer} on time`), "Bad windows", "Longest gap", "Concealed", "video0 frozen", "Moves per flow"],
     scopes.map(([name, fields]) => [name, ...LAYERS.map((layer) => formatNumber(fields[layer].on_time_percent, "%")),
-      formatNumber(fields.audio.bad_window_percent, "%"), formatNumber(fields.audio.max_gap_ms, " ms"), formatNumber(fields.routing.moves_per_flow)])));
+      formatNumber(fields.audio.bad_window_percent, "%"), formatNumber(fields.audio.max_gap_ms, " ms"),
+      formatNumber(fields.audio.concealed_percent, "%"), formatNumber(fields.video0.frozen_percent, "%"), formatNumber(fields.routing.moves_per_flow)])));
 }
 
 function addWorstFlows() {

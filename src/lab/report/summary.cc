@@ -40,7 +40,10 @@ std::string format_media(const Json& report) {
     text += fmt::format("  {}   {}% on time, {}% complete frames\n", layer, format_value(fields.at("on_time_percent")),
                         format_value(fields.at("complete_frame_percent")));
   }
-  return text;
+  return text + fmt::format("  playout  {} ms above the shortest path, {}% of audio concealed, {}% of video0 frozen\n",
+                            format_field(report, "/audio/playout_excess_p50_ms"),
+                            format_field(report, "/audio/concealed_percent"),
+                            format_field(report, "/video0/frozen_percent"));
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace wovenline {
 namespace {
 
 // More lines than this cannot be told apart in one chart.
-constexpr size_t kChartedLinkCount = 8;
+constexpr size_t kMaxSeriesCount = 8;
 
 // Three decimals keep the page small.
 Json round_value(const std::optional<double>& value) { return value ? Json(std::round(*value * 1000) / 1000) : Json(); }
@@ -81,22 +81,33 @@ Json describe_faults(const Scenario& scenario) {
   return faults;
 }
 
-Json describe_busiest_links(const Scenario& scenario, const WireCounters& wire) {
-  std::vector<std::tuple<uint64_t, RegionIndex, RegionIndex>> ranking;
+double sum_offered_bytes(const std::vector<LinkSecond>& seconds) {
+  return std::transform_reduce(seconds.begin(), seconds.end(), 0.0, std::plus(),
+                               std::mem_fn(&LinkSecond::offered_bytes));
+}
+
+double find_max_drop_percent(const std::vector<LinkSecond>& seconds) {
+  double percent = 0;
+  for (const LinkSecond& second : seconds)
+    percent = std::max(percent, Share{second.queue_dropped_bytes, second.offered_bytes}.get_percent().value_or(0));
+  return percent;
+}
+
+// The directions of links with the highest scores above 0.
+Json describe_top_links(const Scenario& scenario, const WireCounters& wire,
+                        double (*compute_score)(const std::vector<LinkSecond>&)) {
+  std::vector<std::tuple<double, RegionIndex, RegionIndex>> ranking;
   for (const RegionLink& link : scenario.links) {
     for (size_t side = 0; side < 2; ++side) {
-      uint64_t byte_count = 0;
-      for (const LinkSecond& second : wire.get_link_seconds(link.regions[side], link.regions[1 - side])) {
-        byte_count += second.offered_bytes;
-      }
-      ranking.emplace_back(byte_count, link.regions[side], link.regions[1 - side]);
+      const double score = compute_score(wire.get_link_seconds(link.regions[side], link.regions[1 - side]));
+      if (score > 0) ranking.emplace_back(score, link.regions[side], link.regions[1 - side]);
     }
   }
   std::sort(ranking.rbegin(), ranking.rend());
-  ranking.resize(std::min(ranking.size(), kChartedLinkCount));
+  ranking.resize(std::min(ranking.size(), kMaxSeriesCount));
 
   Json links = Json::array();
-  for (const auto& [byte_count, source, destination] : ranking) {
+  for (const auto& [score, source, destination] : ranking) {
     Json link = {{"regions", {source, destination}}, {"mbit_s", Json::array()}, {"drop_percent", Json::array()}};
     for (const LinkSecond& second : wire.get_link_seconds(source, destination)) {
       link["mbit_s"].push_back(round_value(DataRate::from_bytes(second.offered_bytes, 1s).to_mbit_s()));
@@ -106,6 +117,22 @@ Json describe_busiest_links(const Scenario& scenario, const WireCounters& wire) 
     links.push_back(std::move(link));
   }
   return links;
+}
+
+// The paths to which the most flows moved.
+Json describe_moves(const Timeline& timeline) {
+  std::map<RegionPath, std::vector<uint64_t>> path_counts;
+  for (size_t index = 0; index < timeline.points.size(); ++index) {
+    for (const auto& [path, count] : timeline.points[index].move_counts)
+      path_counts.try_emplace(path, timeline.points.size()).first->second[index] = count;
+  }
+  std::multimap<uint64_t, RegionPath, std::greater<>> ranking;
+  for (const auto& [path, counts] : path_counts) ranking.emplace(std::reduce(counts.begin(), counts.end()), path);
+  Json paths = Json::array();
+  for (const auto& [total_count, path] : ranking) {
+    if (paths.size() < kMaxSeriesCount) paths.push_back({{"regions", path}, {"count", path_counts[path]}});
+  }
+  return paths;
 }
 
 void append_percents(Json& series, const LayerShares& shares) {
@@ -158,7 +185,9 @@ Json describe_timeline(const Scenario& scenario, const Timeline& timeline, const
           {"on_time_percent", on_time_percent},
           {"group_on_time_percent", describe_groups(scenario, timeline)},
           {"latency_ms", latency_ms},
-          {"link_loads", wire != nullptr ? describe_busiest_links(scenario, *wire) : Json::array()}};
+          {"link_loads", wire != nullptr ? describe_top_links(scenario, *wire, sum_offered_bytes) : Json::array()},
+          {"link_drops", wire != nullptr ? describe_top_links(scenario, *wire, find_max_drop_percent) : Json::array()},
+          {"moves", describe_moves(timeline)}};
 }
 
 }  // namespace wovenline

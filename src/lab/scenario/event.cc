@@ -4,15 +4,25 @@
 #include <numeric>
 #include <tuple>
 
+#include "common/input_error.h"
+
 namespace wovenline {
 
 // Multiplying by a number coprime to caller_count permutes the callers, so exactly selected_count are selected. A
 // multiplier near the golden section spreads them evenly over the calls and both participants.
 bool CallerSelection::contains_caller(uint32_t caller_index) const {
+  if (group == kNoGroup) return caller_index == region;
   if (caller_index >= caller_count) return false;
   auto multiplier = static_cast<uint64_t>(caller_count * 0.382);
   while (std::gcd(multiplier, uint64_t{caller_count}) != 1) ++multiplier;
   return (caller_index * multiplier + seed % caller_count) % caller_count < selected_count;
+}
+
+void reject_simulation_only_events(const std::vector<Event>& events) {
+  for (const Event& event : events) {
+    if (event.worker_index)
+      throw InputError("event '" + event.description + "' has the key 'worker', which only `simulate` supports");
+  }
 }
 
 std::vector<EventStep> list_event_steps(const std::vector<Event>& events) {

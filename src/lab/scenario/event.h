@@ -14,6 +14,11 @@ using RegionIndex = uint32_t;
 using RelayIndex = uint32_t;
 using GroupIndex = uint32_t;
 
+// The group of the callers that the scenario does not list. The index of such a caller is that of its region.
+inline constexpr GroupIndex kNoGroup = UINT32_MAX;
+// A caller has at most the networks `access` and `second_access`, with the indexes 0 and 1.
+inline constexpr size_t kLabNetworkCount = 2;
+
 // A name in an event.
 struct NodeSelector {
   enum class Kind : uint8_t { kRegion, kRelay, kAllRelays, kControl, kControlLeader, kControlFollower };
@@ -26,12 +31,13 @@ struct NodeSelector {
 };
 
 enum class EventAction : uint8_t {
-  // NetworkTimeline applies these five.
+  // NetworkTimeline applies these six.
   kSetLink,
   kCutLink,
   kBrownout,
   kPartition,
   kSetAccess,
+  kLimitPackets,
   // The driver applies the rest.
   kRebind,
   kKill,
@@ -44,9 +50,9 @@ enum class EventAction : uint8_t {
   kLimitCpu,
 };
 
-inline constexpr auto kEventActionNames =
-    std::to_array<std::string_view>({"set_link", "cut_link", "brownout", "partition", "set_access", "rebind", "kill",
-                                     "pause", "drain", "step_clock", "slew_clock", "black_hole", "stall", "limit_cpu"});
+inline constexpr auto kEventActionNames = std::to_array<std::string_view>(
+    {"set_link", "cut_link", "brownout", "partition", "set_access", "limit_packets", "rebind", "kill", "pause", "drain",
+     "step_clock", "slew_clock", "black_hole", "stall", "limit_cpu"});
 
 enum class DiskState : uint8_t { kKeep, kEmpty, kOld };
 
@@ -58,6 +64,9 @@ struct CallerSelection {
   uint32_t selected_count = 0;
   // Varies the selected callers between events and seeds.
   uint64_t seed = 0;
+  uint8_t network_index = 0;
+  // With kNoGroup, the one selected caller.
+  RegionIndex region = 0;
 
   bool contains_caller(uint32_t caller_index) const;
 };
@@ -72,12 +81,14 @@ struct Event {
   bool one_way = false;
   // set_link, brownout and set_access.
   LinkSettings settings;
-  // kill and the actions after it; for brownout, the region.
+  // limit_packets, kill and the actions after it; for brownout, the region.
   NodeSelector target;
   // partition.
   std::vector<std::vector<NodeSelector>> sides;
   // set_access and rebind.
   CallerSelection callers;
+  // limit_packets.
+  PacketRateLimit packet_limit;
   // kill.
   DiskState disk = DiskState::kKeep;
   // step_clock and slew_clock.
@@ -89,6 +100,8 @@ struct Event {
   // stall: the length of one stall, and the share of the time that stalls take.
   Duration stall_duration{};
   double stall_fraction = 0;
+  // stall: if set, only this worker thread stops.
+  std::optional<uint32_t> worker_index;
   // limit_cpu: the busiest target's CPU use before the event, over the CPU that each target gets.
   double cpu_load = 0;
   // limit_cpu: the time from start_time, when the budget is computed, until it applies.
@@ -96,9 +109,12 @@ struct Event {
   // For reports and logs, such as "cut_link a - b".
   std::string description;
 
-  bool is_network_event() const { return action <= EventAction::kSetAccess; }
+  bool is_network_event() const { return action <= EventAction::kLimitPackets; }
   bool is_cpu_event() const { return action == EventAction::kStall || action == EventAction::kLimitCpu; }
 };
+
+// Throws InputError for an event that real processes cannot play.
+void reject_simulation_only_events(const std::vector<Event>& events);
 
 // The start or the end of an event.
 struct EventStep {

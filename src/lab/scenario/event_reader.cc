@@ -18,16 +18,6 @@ constexpr double kMaxSlewRatePpm = 100'000;
 
 using Kind = NodeSelector::Kind;
 
-// Returns the index of the value of key in choices.
-size_t read_choice(const TomlTable& table, std::string_view key, std::span<const std::string_view> choices) {
-  const std::string text = table.get_string(key);
-  const auto choice = std::find(choices.begin(), choices.end(), text);
-  if (choice == choices.end()) {
-    table.reject_value(key, fmt::format("must be one of {}, but is '{}'", fmt::join(choices, ", "), text));
-  }
-  return choice - choices.begin();
-}
-
 NodeSelector resolve_node(const TomlTable& table, std::string_view key, const std::string& name,
                           const Scenario& scenario) {
   const std::optional<NodeSelector> node = scenario.find_node(name);
@@ -91,7 +81,7 @@ std::string read_sides(const TomlTable& table, const Scenario& scenario, Event& 
   return fmt::format("{}", fmt::join(side_texts, " | "));
 }
 
-std::string read_callers(const TomlTable& table, const Scenario& scenario, uint64_t seed, Event& event) {
+std::string read_group_callers(const TomlTable& table, const Scenario& scenario, uint64_t seed, Event& event) {
   const std::string name = table.get_string("group");
   const std::optional<GroupIndex> group = scenario.find_group(name);
   if (!group) table.reject_value("group", fmt::format("unknown call group '{}'", name));
@@ -99,6 +89,27 @@ std::string read_callers(const TomlTable& table, const Scenario& scenario, uint6
   const uint32_t caller_count = 2 * scenario.groups[*group].count;
   event.callers = {*group, caller_count, static_cast<uint32_t>(std::lround(caller_count * percent / 100)), seed};
   return fmt::format("{}% of {}", percent, name);
+}
+
+std::string read_region_callers(const TomlTable& table, const Scenario& scenario, Event& event) {
+  if (table.has_key("group") || table.has_key("percent")) table.reject_value("region", "excludes group and percent");
+  const std::string name = table.get_string("region");
+  event.callers = {.group = kNoGroup,
+                   .caller_count = static_cast<uint32_t>(scenario.regions.size()),
+                   .region = resolve_region(table, "region", name, scenario)};
+  return "caller_ip of " + name;
+}
+
+std::string read_callers(const TomlTable& table, const Scenario& scenario, uint64_t seed, Event& event) {
+  std::string subject = table.has_key("region") ? read_region_callers(table, scenario, event)
+                                                : read_group_callers(table, scenario, seed, event);
+  CallerSelection& callers = event.callers;
+  callers.network_index = table.get_integer("network", 1, kLabNetworkCount, 1) - 1;
+  if (callers.network_index == 0) return subject;
+  if (callers.group != kNoGroup && !scenario.groups[callers.group].media.has_second_network) {
+    table.reject_value("network", fmt::format("group '{}' has no second_access", scenario.groups[callers.group].name));
+  }
+  return subject + ", network 2";
 }
 
 std::string read_target(const TomlTable& table, const Scenario& scenario, Event& event) {
@@ -120,7 +131,15 @@ std::string read_target(const TomlTable& table, const Scenario& scenario, Event&
     const double stall_ms = table.get_number("stall_ms", 1, 60'000);
     event.stall_fraction = percent / 100;
     event.stall_duration = from_milliseconds(stall_ms);
+    if (table.has_key("worker")) {
+      event.worker_index = table.get_integer("worker", 0, scenario.relay_worker_count - 1);
+      name += fmt::format(" worker {}", *event.worker_index);
+    }
     name += fmt::format(" for {} ms, {}% of the time", stall_ms, percent);
+  }
+  if (event.action == EventAction::kLimitPackets) {
+    event.packet_limit = read_packet_rate_limit(table, "packets_per_second");
+    name += fmt::format(" to {} packets/s", event.packet_limit.packets_per_second);
   }
   if (event.action == EventAction::kLimitCpu) {
     const double percent = table.get_number("load_percent", 1, 10'000);
@@ -158,7 +177,10 @@ Event read_event(const TomlTable& table, const Scenario& scenario, uint64_t seed
   event.description = fmt::format("{} {}", kEventActionNames[action_index], read_subject(table, scenario, seed, event));
   const bool has_conditions = event.action == EventAction::kSetLink || event.action == EventAction::kBrownout ||
                               event.action == EventAction::kSetAccess;
-  if (has_conditions) event.settings = read_link_settings(table);
+  if (has_conditions) {
+    event.settings =
+        event.action == EventAction::kSetAccess ? read_access_settings(table, seed) : read_link_settings(table);
+  }
   table.reject_unknown_keys();
   if (has_conditions && event.settings == LinkSettings{}) {
     table.reject_value("action", fmt::format("{} needs at least one link condition", kEventActionNames[action_index]));

@@ -24,7 +24,18 @@ void LinkSettings::apply_to(LinkConditions& conditions, LinkDirection direction)
   assign_if_set(capacity_variation_fraction, conditions.capacity_variation_fraction);
   assign_if_set(competing_flow_count, conditions.competing_flow_count);
   assign_if_set(mtu, conditions.mtu);
+  assign_if_set(loss_threshold_size, conditions.loss_threshold_size);
+  assign_if_set(reorder_delay, conditions.reorder_delay);
+  assign_if_set(batch_interval, conditions.batch_interval);
+  assign_if_set(ecmp_loss_fraction, conditions.ecmp_loss_fraction);
+  assign_if_set(ecmp_member_count, conditions.ecmp_member_count);
+  assign_if_set(trace_queue_size, conditions.trace_queue_size);
+  if (trace) conditions.trace = trace;
+  assign_if_set(udp_capacity, conditions.udp_capacity);
+  assign_if_set(udp_packet_limit, conditions.udp_packet_limit);
   if (direction == LinkDirection::kReverse) {
+    if (reverse_trace) conditions.trace = reverse_trace;
+    assign_if_set(reverse_batch_interval, conditions.batch_interval);
     assign_if_set(reverse_delay, conditions.delay);
     assign_if_set(reverse_capacity, conditions.capacity);
   }

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -10,6 +9,7 @@
 #include <boost/tokenizer.hpp>
 
 #include "common/input_error.h"
+#include "lab/scenario/text_lines.h"
 
 namespace wovenline {
 namespace {
@@ -33,9 +33,7 @@ RttMatrix parse_rtt_matrix(std::string_view text, const std::string& source_name
   const auto make_error = [&](const std::string& reason) {
     return InputError(fmt::format("{}:{}: {}", source_name, line_number, reason));
   };
-  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
-  const std::vector<std::string> lines =
-      absl::StrSplit(absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}, {"\r", "\n"}}), '\n');
+  const std::vector<std::string> lines = absl::StrSplit(normalize_text(text), '\n');
 
   // The separator is the one that follows the first cell of the header.
   const size_t separator_index = text.find_first_of(",;\t");

@@ -16,6 +16,16 @@ std::optional<uint32_t> find_by_name(const std::vector<Element>& elements, std::
 
 }  // namespace
 
+std::vector<std::string> Scenario::list_referenced_files() const {
+  std::vector<std::string> paths{rtt_matrix_path};
+  const auto add_traces = [&](const auto&... traces) { (paths.push_back(traces ? traces->get_path() : ""), ...); };
+  for (const CallGroup& group : groups)
+    add_traces(group.uplink.trace, group.downlink.trace, group.second_uplink.trace, group.second_downlink.trace);
+  for (const Event& event : events) add_traces(event.settings.trace, event.settings.reverse_trace);
+  std::erase(paths, "");
+  return paths;
+}
+
 std::optional<RegionIndex> Scenario::find_region(std::string_view region_name) const {
   return find_by_name(regions, region_name);
 }

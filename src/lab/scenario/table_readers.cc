@@ -9,17 +9,6 @@
 namespace wovenline {
 namespace {
 
-// For delays, jitter, outages and queues. It bounds the memory of datagrams in flight.
-constexpr Duration kMaxLinkDuration = 10s;
-// From 1 kbit/s to 10 Tbit/s.
-constexpr double kMinCapacityMbitS = 0.001;
-constexpr double kMaxCapacityMbitS = 1e7;
-// These two bound the memory of one cap.
-constexpr int64_t kMaxQueuePacketCount = 100'000;
-constexpr int64_t kMaxCompetingFlowCount = 100;
-// The least MTU of IPv4, and the largest IP packet.
-constexpr int64_t kMinMtu = 68;
-constexpr int64_t kMaxMtu = 65535;
 // Leaves room for a relay's suffix, "-9999".
 constexpr size_t kMaxScenarioNameSize = kMaxNameSize - 5;
 
@@ -69,40 +58,13 @@ std::array<std::string, 2> read_name_pair(const TomlTable& table) {
   return {names[0], names[1]};
 }
 
-LinkSettings read_link_settings(const TomlTable& table) {
-  const auto read_duration = [&](std::string_view key, std::optional<Duration>& value) {
-    if (table.has_key(key)) value = table.get_milliseconds(key, 0us, kMaxLinkDuration);
-  };
-  const auto read_percent = [&](std::string_view key, std::optional<double>& fraction) {
-    if (table.has_key(key)) fraction = table.get_number(key, 0, 100) / 100;
-  };
-  const auto read_rate = [&](std::string_view key, std::optional<DataRate>& rate) {
-    if (table.has_key(key)) rate = DataRate::from_mbit_s(table.get_number(key, kMinCapacityMbitS, kMaxCapacityMbitS));
-  };
-  const auto read_integer = [&](std::string_view key, int64_t minimum, int64_t maximum,
-                                std::optional<uint32_t>& value) {
-    if (table.has_key(key)) value = table.get_integer(key, minimum, maximum);
-  };
-  LinkSettings settings;
-  read_duration("delay_ms", settings.delay);
-  read_duration("reverse_delay_ms", settings.reverse_delay);
-  read_duration("jitter_ms", settings.jitter);
-  read_percent("loss_percent", settings.loss_fraction);
-  read_duration("burst_ms", settings.burst_duration);
-  read_percent("reorder_percent", settings.reorder_fraction);
-  read_percent("duplicate_percent", settings.duplicate_fraction);
-  read_percent("corrupt_percent", settings.corrupt_fraction);
-  read_rate("capacity_mbit_s", settings.capacity);
-  read_rate("reverse_capacity_mbit_s", settings.reverse_capacity);
-  read_duration("queue_ms", settings.queue_duration);
-  read_integer("queue_packets", 1, kMaxQueuePacketCount, settings.queue_packet_count);
-  if (settings.queue_duration && settings.queue_packet_count) {
-    table.reject_value("queue_packets", "replaces queue_ms, so a table may have only one of them");
+size_t read_choice(const TomlTable& table, std::string_view key, std::span<const std::string_view> choices) {
+  const std::string text = table.get_string(key);
+  const auto choice = std::find(choices.begin(), choices.end(), text);
+  if (choice == choices.end()) {
+    table.reject_value(key, fmt::format("must be one of {}, but is '{}'", fmt::join(choices, ", "), text));
   }
-  read_percent("capacity_variation_percent", settings.capacity_variation_fraction);
-  read_integer("competing_flows", 0, kMaxCompetingFlowCount, settings.competing_flow_count);
-  read_integer("mtu", kMinMtu, kMaxMtu, settings.mtu);
-  return settings;
+  return choice - choices.begin();
 }
 
 }  // namespace wovenline

@@ -21,7 +21,15 @@ RegionIndex resolve_region(const TomlTable& table, std::string_view key, const s
                            const Scenario& scenario);
 // Reads the two names of `between`.
 std::array<std::string, 2> read_name_pair(const TomlTable& table);
+// Returns the index of the value of key in choices.
+size_t read_choice(const TomlTable& table, std::string_view key, std::span<const std::string_view> choices);
+
+// For a link between regions or relays.
 LinkSettings read_link_settings(const TomlTable& table);
+// For a caller's link. seed selects the traces of trace_model.
+LinkSettings read_access_settings(const TomlTable& table, uint64_t seed);
+// Reads the rate from key, and `packet_window_ms`.
+PacketRateLimit read_packet_rate_limit(const TomlTable& table, std::string_view key);
 
 // Reads [mesh], [link_defaults], [[regions]] and [[links]].
 void read_topology(const TomlTable& root, Scenario& scenario);

@@ -138,6 +138,7 @@ void read_topology(const TomlTable& root, Scenario& scenario) {
   if (mesh.has_key("relay_capacity_calls")) {
     scenario.relay_capacity_calls = mesh.get_integer("relay_capacity_calls", 1, INT32_MAX);
   }
+  scenario.relay_cpu_cost_error = mesh.get_number("relay_cpu_cost_error", 1, 10, 1);
   scenario.relay_clock_drift_ppm = mesh.get_number("relay_clock_drift_ppm", 0, kMaxClockDriftPpm, 0);
   if (mesh.has_key("rtt_matrix")) scenario.rtt_matrix_path = mesh.get_path("rtt_matrix");
   const RttMatrix matrix = mesh.has_key("rtt_matrix") ? read_matrix(mesh) : RttMatrix{};

@@ -1,5 +1,7 @@
 #include "lab/simulator/cpu_model.h"
 
+#include <cmath>
+
 #include "lab/simulator/simulated_process.h"
 
 namespace wovenline {
@@ -13,21 +15,18 @@ constexpr size_t kSocketSize = 32 << 20;
 constexpr double kCostVariation = 0.12;
 constexpr Duration kCostVariationInterval = 500ms;
 
-// The work inside the relay, which the model sees only in its counters.
-CpuTime get_counted_cost(const RelayCounters& counters) {
-  CpuTime cost{};
-  for (const auto& [counter, work] : {std::pair{RelayCounter::kIngressPackets, CpuWork::kForwardedPacket},
-                                      {RelayCounter::kTransitPackets, CpuWork::kForwardedPacket},
-                                      {RelayCounter::kEgressPackets, CpuWork::kForwardedPacket},
-                                      {RelayCounter::kDetouredPackets, CpuWork::kDetour},
-                                      {RelayCounter::kSearchedLinks, CpuWork::kSearchedLink},
-                                      {RelayCounter::kHandshakes, CpuWork::kHandshake}}) {
-    cost += get_cpu_cost(work) * counters[static_cast<size_t>(counter)];
-  }
-  return cost;
+}  // namespace
+
+CpuModel::CpuModel(const SkewedClock& clock, uint64_t seed, double max_cost_error, DatagramSink& output)
+    : clock_(clock), output_(output), seed_(seed), faults_(seed) {
+  Random random(mix_bits(seed));
+  for (double& error : cost_errors_) error = std::pow(max_cost_error, 2 * random.draw_fraction() - 1);
 }
 
-}  // namespace
+void CpuModel::add_cost(CpuWork work, size_t count) {
+  workers_[running_worker_index_].meter.record_work(work, count);
+  step_cost_ += get_cpu_cost(work) * count * get_cost_error(work);
+}
 
 void CpuModel::set_relay(Duration now, Relay* relay, size_t worker_count) {
   relay_ = relay;
@@ -35,7 +34,10 @@ void CpuModel::set_relay(Duration now, Relay* relay, size_t worker_count) {
 }
 
 void CpuModel::apply_event(Duration now, const Event& event, bool is_undo, double busiest_use) {
-  faults_.apply_event(now, event, is_undo, busiest_use);
+  const std::optional<uint32_t> index = event.worker_index;
+  CpuFaults& faults = index ? worker_faults_.try_emplace(*index, combine_hashes(seed_, *index)).first->second : faults_;
+  faults.apply_event(now, event, is_undo, busiest_use);
+  if (index && *index < workers_.size()) workers_[*index].step_time = now;
   resume_time_ = now;
 }
 
@@ -63,6 +65,11 @@ bool CpuModel::run_workers(Duration now) {
     resume_time_ = std::min(permission.end_time, kEndOfTime);
     return false;
   }
+  for (auto& [worker_index, faults] : worker_faults_) {
+    Duration& step_time = workers_[worker_index].step_time;
+    if (const auto [may_run, end_time] = faults.get_permission(now); !may_run)
+      step_time = std::max(step_time, end_time);
+  }
   for (size_t worker_index = 0; worker_index < workers_.size(); ++worker_index) {
     if (workers_[worker_index].step_time <= now) run_step(now, worker_index);
   }
@@ -78,10 +85,11 @@ Duration CpuModel::get_next_run_time(Duration other_work_time) const {
 // A step takes effect at its start, and its cost delays the next one.
 void CpuModel::run_step(Duration now, size_t worker_index) {
   ModelledWorker& worker = workers_[worker_index];
+  running_worker_index_ = worker_index;
   if (worker.step == Step::kEndPass) return end_pass(now, worker_index);
   const Instant local_time = clock_.to_local_time(now);
   if (worker.step >= Step::kSleep) {
-    add_cost(CpuWork::kPass);
+    step_cost_ += get_cpu_cost(CpuWork::kPass) * get_cost_error(CpuWork::kPass);
     worker.pass_start_time = now;
     worker.event_count = std::exchange(worker.is_wake_requested, false) ? 1 : 0;
     worker.meter.begin_pass(local_time);
@@ -95,7 +103,9 @@ void CpuModel::run_step(Duration now, size_t worker_index) {
     worker.timeout = relay_->poll(worker_index, local_time, *this);
     worker.step = Step::kEndPass;
   }
-  const CpuTime counted_cost = get_counted_cost(relay_->get_counters(worker_index));
+  const RelayCounters& counters = relay_->get_counters(worker_index);
+  const CpuTime counted_cost =
+      (sum_forwarding_work(counters) + sum_recovery_work(counters)) * get_cost_error(CpuWork::kForwardedPacket);
   step_cost_ += counted_cost - std::exchange(worker.counted_cost, counted_cost);
   const double cost_factor = get_cost_factor(now);
   const auto cost = std::chrono::floor<Duration>(step_cost_ * cost_factor);

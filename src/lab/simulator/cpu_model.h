@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "common/cpu_work.h"
 #include "lab/scenario/cpu_faults.h"
@@ -13,9 +14,8 @@ namespace wovenline {
 // Each worker has a core, and all share the budget of a limit_cpu event. Times are true times.
 class CpuModel final : DatagramSink {
  public:
-  // output outlives the model.
-  CpuModel(const SkewedClock& clock, uint64_t seed, DatagramSink& output)
-      : clock_(clock), output_(output), seed_(seed), faults_(seed) {}
+  // Each cost differs from that of cpu_work.h by a random factor of up to max_cost_error. output outlives the model.
+  CpuModel(const SkewedClock& clock, uint64_t seed, double max_cost_error, DatagramSink& output);
 
   // relay is null while the process does not run.
   void set_relay(Duration now, Relay* relay, size_t worker_count);
@@ -61,7 +61,9 @@ class CpuModel final : DatagramSink {
   MutableBytes begin_datagram() override { return output_.begin_datagram(); }
   void commit_datagram(const NetworkPath& path, size_t size) override;
 
-  void add_cost(CpuWork work, size_t count = 1) { step_cost_ += get_cpu_cost(work) * count; }
+  // For the kernel's work.
+  void add_cost(CpuWork work, size_t count = 1);
+  double get_cost_error(CpuWork work) const { return cost_errors_[static_cast<size_t>(work)]; }
   double get_cost_factor(Duration now) const;
   void run_step(Duration now, size_t worker_index);
   void receive_batch(Instant now, size_t worker_index);
@@ -71,9 +73,13 @@ class CpuModel final : DatagramSink {
   DatagramSink& output_;
   uint64_t seed_;
   CpuFaults faults_;
+  // The stalls of single workers.
+  std::map<size_t, CpuFaults> worker_faults_;
   Duration resume_time_ = Duration::min();
   Relay* relay_ = nullptr;
   std::vector<ModelledWorker> workers_;
+  std::array<double, static_cast<size_t>(CpuWork::kForwardedPacket) + 1> cost_errors_{};
+  size_t running_worker_index_ = 0;
   CpuTime step_cost_{};
   NetworkPath last_sent_path_;
   Duration cpu_time_{};

@@ -25,7 +25,9 @@ constexpr size_t kMaxSuggestedThreadCount = 30;
 Duration find_least_delay(const Scenario& scenario) {
   Duration delay = kMaxLookahead;
   for (const RegionLink& link : scenario.links) delay = std::min({delay, link.forward.delay, link.reverse.delay});
-  for (const CallGroup& group : scenario.groups) delay = std::min({delay, group.uplink.delay, group.downlink.delay});
+  for (const CallGroup& group : scenario.groups)
+    delay = std::min(
+        {delay, group.uplink.delay, group.downlink.delay, group.second_uplink.delay, group.second_downlink.delay});
   for (const Event& event : scenario.events) {
     delay = std::min({delay, event.settings.delay.value_or(delay), event.settings.reverse_delay.value_or(delay)});
   }
@@ -34,7 +36,10 @@ Duration find_least_delay(const Scenario& scenario) {
 
 Duration find_least_downlink_delay(const Scenario& scenario) {
   LinkConditions least{.delay = kMaxCallerLookahead};
-  for (const CallGroup& group : scenario.groups) least.delay = std::min(least.delay, group.downlink.delay);
+  for (const CallGroup& group : scenario.groups) {
+    least.delay = std::min(least.delay, group.downlink.delay);
+    if (group.media.has_second_network) least.delay = std::min(least.delay, group.second_downlink.delay);
+  }
   for (const Event& event : scenario.events) {
     LinkConditions changed = least;
     if (event.action == EventAction::kSetAccess) event.settings.apply_to(changed, LinkDirection::kReverse);

@@ -45,8 +45,17 @@ void SimulatedCaller::set_stopped(bool is_stopped) {
     const auto observe_discarded_packet = [this](Layer layer, Bytes payload) {
       call_->application.record_discard(get_time(), layer, payload);
     };
-    const ClientConfig config{.link_tuning = link_tuning_, .observe_discarded_packet = observe_discarded_packet};
+    const auto read_tcp_round_trip_time = [this](const SocketAddress& relay) {
+      return tls_ ? tls_->get_min_round_trip_time(relay) : 0us;
+    };
+    ClientConfig config{.has_tls = plan_.get_profile(caller_index_).has_tls,
+                        .link_tuning = link_tuning_,
+                        .observe_discarded_packet = observe_discarded_packet,
+                        .read_tcp_round_trip_time = read_tcp_round_trip_time};
+    config.close_udp_port = [this](NetworkId id, uint8_t port_index) { ports_.close_port(id, port_index); };
     call_->client.emplace(config, call_->ticket, get_local_time(), entropy_);
+    if (plan_.profiles[plan_.get_call(caller_index_).group_index].has_second_network)
+      call_->client->set_network(1, {.is_metered = true});
   }
   set_timer(get_time());
 }

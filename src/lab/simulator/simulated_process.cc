@@ -14,6 +14,9 @@ void SimulatedProcess::resume_process() {
 }
 
 void SimulatedProcess::close_socket() {
+  if (tls_) tls_->send_segments(get_time(), std::bind_front(&SimulatedProcess::send_tcp_segment, this));
+  tls_.reset();
+  tls_timer_time_ = kEndOfTime;
   buffered_datagrams_ = {};
   buffered_size_ = 0;
   set_timer(kEndOfTime);
@@ -24,7 +27,33 @@ Duration SimulatedProcess::to_true_time(Instant timeout) const {
   return clock_.to_true_time(std::max(timeout, get_local_time()));
 }
 
+void SimulatedProcess::set_timer(Duration time) {
+  process_timer_time_ = time;
+  set_engine_timer(std::min(process_timer_time_, tls_timer_time_));
+}
+
+SimulatedTls& SimulatedProcess::modify_tls() {
+  if (!tls_) tls_ = std::make_unique<SimulatedTls>(is_caller(), ports_);
+  set_engine_timer(tls_timer_time_ = get_time());
+  return *tls_;
+}
+
+void SimulatedProcess::flush_tls() {
+  tls_timer_time_ = tls_->send_segments(get_time(), std::bind_front(&SimulatedProcess::send_tcp_segment, this));
+  for (auto& [source, bytes] : tls_->take_datagrams()) pass_to_process(source, bytes);
+}
+
+void SimulatedProcess::commit_datagram(const NetworkPath& path, size_t size) {
+  if (path.transport == Transport::kUdp) return SimulatedNode::commit_datagram(path, size);
+  modify_tls().queue_datagram(get_time(), path, begin_datagram().first(size));
+}
+
 void SimulatedProcess::receive_datagram(const NetworkPath& source, MutableBytes datagram) {
+  if (source.transport == Transport::kUdp) return pass_to_process(source, datagram);
+  modify_tls().receive_segment(get_time(), source, datagram);
+}
+
+void SimulatedProcess::pass_to_process(const NetworkPath& source, MutableBytes datagram) {
   if (pause_count_ == 0) return process_datagram(source, datagram, {});
   if (buffered_size_ >= kSimulatedSocketSize) return;
   buffered_size_ += datagram.size() + kSocketOverheadPerDatagram;
@@ -32,7 +61,12 @@ void SimulatedProcess::receive_datagram(const NetworkPath& source, MutableBytes 
 }
 
 void SimulatedProcess::handle_timer() {
-  if (pause_count_ == 0) process_timer();
+  if (tls_timer_time_ <= get_time()) flush_tls();
+  if (process_timer_time_ <= get_time()) {
+    process_timer_time_ = kEndOfTime;
+    if (pause_count_ == 0) process_timer();
+  }
+  set_timer(process_timer_time_);
 }
 
 }  // namespace wovenline

@@ -22,7 +22,9 @@ class SimulatedRelay final : public SimulatedProcess {
   // event acts on a process. busiest_use is for CpuFaults::apply_event.
   void apply_event(const Event& event, bool is_undo, double busiest_use = 0);
   // Before the start. Without the model, processing takes no time.
-  void enable_cpu_model(const SkewedClock& clock, uint64_t seed) { cpu_model_.emplace(clock, seed, *this); }
+  void enable_cpu_model(const SkewedClock& clock, uint64_t seed, double max_cost_error) {
+    cpu_model_.emplace(clock, seed, max_cost_error, *this);
+  }
   const std::optional<CpuModel>& get_cpu_model() const { return cpu_model_; }
 
   // Null while the process does not run.
@@ -36,7 +38,9 @@ class SimulatedRelay final : public SimulatedProcess {
   void run_periodic_work();
   void observe_wall_clock();
   void save_clock_state();
-  void wake_worker(size_t worker_index);
+  void reboot_host();
+  void wake_thread(size_t thread_index);
+  void poll_thread(size_t thread_index);
   void update_timer();
   MeshTime get_wall_time() const { return kSimulationEpoch + get_time() + clock_faults_.get_state(get_time()).offset; }
 
@@ -44,7 +48,9 @@ class SimulatedRelay final : public SimulatedProcess {
   ReportCallback send_report_;
   std::unique_ptr<Relay> relay_;
   std::optional<CpuModel> cpu_model_;
-  std::vector<Duration> worker_poll_times_;
+  // Of the workers, unless cpu_model_ runs them, and then of the coordinator.
+  std::vector<Duration> poll_times_;
+  size_t worker_count_ = 0;
   Duration periodic_work_time_{};
   Duration report_time_{};
   Duration clock_save_time_{};

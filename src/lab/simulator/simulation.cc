@@ -59,7 +59,8 @@ void Simulation::add_relay(RelayIndex relay, Random& random) {
   };
   const auto make_config = [this, relay] { return make_relay_config(relay); };
   engine_.attach_node(relay, relays_.emplace_back(clock, random(), make_config, send_report));
-  if (std::ranges::any_of(scenario_.events, &Event::is_cpu_event)) relays_.back().enable_cpu_model(clock, random());
+  if (std::ranges::any_of(scenario_.events, &Event::is_cpu_event))
+    relays_.back().enable_cpu_model(clock, random(), scenario_.relay_cpu_cost_error);
   schedule_relay_action(relay, get_time() + random.draw_duration(0s, kRelayStartSpread), &SimulatedRelay::start_relay);
 }
 
@@ -71,7 +72,7 @@ RelayConfig Simulation::make_relay_config(RelayIndex relay) const {
                      .link_tuning = scenario_.link_tuning,
                      .path_selection = scenario_.path_selection};
   config.seeds.erase(config.seeds.begin() + relay);
-  config.capacity_callers = scenario_.relay_capacity_calls.value_or(config.capacity_callers);
+  config.capacity_callers = scenario_.relay_capacity_calls;
   return config;
 }
 
@@ -91,11 +92,13 @@ void Simulation::apply_event(const Event& event, bool is_undo) {
     control_.apply_event(event, is_undo);
   } else if (event.action == EventAction::kRebind) {
     for (CallerIndex caller = 0; caller < plan_.get_caller_count(); ++caller) {
-      const Endpoint endpoint = get_caller_endpoint(plan_, caller);
+      Endpoint endpoint = get_caller_endpoint(plan_, caller);
+      endpoint.network_index = event.callers.network_index;
       if (endpoint.group != event.callers.group || !event.callers.contains_caller(endpoint.index)) continue;
       const uint32_t generation = rebinds_.get_generation(endpoint, now);
-      schedule_caller_action(caller, now,
-                             [generation](SimulatedCaller& node) { node.set_address_generation(generation); });
+      schedule_caller_action(caller, now, [&event, generation](SimulatedCaller& node) {
+        node.set_address_generation(event.callers.network_index, generation);
+      });
     }
   } else if (!event.is_network_event()) {
     const std::vector<RelayIndex> targets = scenario_.list_relays(event.target);

@@ -63,6 +63,7 @@ struct CallPlan {
 
   size_t get_caller_count() const { return 2 * calls.size(); }
   const PlannedCall& get_call(CallerIndex caller_index) const { return calls[get_call_index(caller_index)]; }
+  const MediaProfile& get_profile(CallerIndex index) const { return profiles[get_call(index).group_index]; }
   const PlannedCaller& get_caller(CallerIndex caller_index) const {
     return get_call(caller_index).callers[caller_index % 2];
   }

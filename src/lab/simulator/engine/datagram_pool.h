@@ -16,6 +16,9 @@ using EngineNodeId = uint32_t;
 struct NodeAddress {
   EngineNodeId node = 0;
   uint16_t generation = 0;
+  uint8_t network_index = 0;
+  // From SourcePorts.
+  uint8_t port = 0;
 };
 
 // The header of a pool block. The payload follows it.

@@ -1,5 +1,7 @@
 #include "lab/simulator/engine/engine.h"
 
+#include <bit>
+
 #include "common/prefetch.h"
 #include "lab/simulator/engine/addressing.h"
 #include "lab/simulator/engine/capped_links.h"
@@ -84,13 +86,30 @@ struct Engine::Mailbox {
 MutableBytes SimulatedNode::begin_datagram() { return partition_->thread->send_buffer; }
 
 void SimulatedNode::commit_datagram(const NetworkPath& path, size_t size) {
-  engine_->send_datagram(*this, path.remote, size);
+  engine_->send_datagram(*this, path, begin_datagram().first(size), size + path.remote.ip.get_header_size());
+}
+
+void SimulatedNode::send_tcp_segment(const NetworkPath& path, Bytes segment, size_t ip_size) {
+  engine_->send_datagram(*this, path, segment, ip_size);
+}
+
+void SimulatedNode::set_address_generation(uint8_t network_index, uint32_t generation) {
+  generations_[network_index] = generation == 0 ? 0 : 1 + (generation - 1) % (kGenerationCount - 1);
+}
+
+AccessLink& SimulatedNode::get_access_link(uint8_t network_index) {
+  std::unique_ptr<AccessLink>& link = access_links_[network_index];
+  if (!link) {
+    link = std::make_unique<AccessLink>(endpoint_);
+    link->caller.network_index = network_index;
+  }
+  return *link;
 }
 
 Duration SimulatedNode::get_time() const { return partition_->now; }
 
 // A timer that moves later keeps its queue entry, and is queued again when that expires.
-void SimulatedNode::set_timer(Duration time) {
+void SimulatedNode::set_engine_timer(Duration time) {
   timer_time_ = std::max(time, partition_->now);
   if (timer_time_ >= queued_timer_time_) return;
   queued_timer_time_ = timer_time_;
@@ -99,6 +118,7 @@ void SimulatedNode::set_timer(Duration time) {
 
 Engine::Engine(NetworkModel& model, EngineLayout layout, Duration start_time, size_t thread_count)
     : scenario_(model.get_timeline().get_scenario()),
+      has_host_limits_(std::ranges::count(scenario_.events, EventAction::kLimitPackets, &Event::action) > 0),
       layout_(std::move(layout)),
       nodes_(layout_.nodes.size()),
       partitions_(layout_.partition_count),
@@ -125,8 +145,8 @@ void Engine::attach_node(EngineNodeId index, SimulatedNode& node) {
   nodes_[index] = &node;
   node.engine_ = this;
   node.partition_ = &partitions_[layout_.nodes[index].partition_index];
-  node.address_.node = index;
-  node.link_.emplace(layout_.nodes[index].endpoint);
+  node.id_ = index;
+  node.endpoint_ = layout_.nodes[index].endpoint;
 }
 
 void Engine::schedule_action(EngineNodeId index, Duration time, std::function<void()> action) {
@@ -207,7 +227,7 @@ void Engine::run_partition(uint32_t partition_index, ThreadState& thread) {
   collect_datagrams(get_read_mailbox(partition_index), thread);
   for (const PostedDatagram& posted : thread.collected) {
     const SimulatedNode* node = nodes_[posted.datagram->destination.node];
-    __builtin_prefetch(&node->link_);
+    __builtin_prefetch(&node->endpoint_);
     __builtin_prefetch(&node->orders_);
   }
   for (const PostedDatagram& posted : thread.collected) accept_datagram(posted.datagram, partition);
@@ -237,7 +257,7 @@ void Engine::run_due_nodes(Partition& partition, Duration end_time) {
     SimulatedNode& node = *partition.timers.pop_item();
     if (node.queued_timer_time_ != time) continue;
     node.queued_timer_time_ = kEndOfTime;
-    events.push_back({node.address_.node, time, nullptr});
+    events.push_back({node.id_, time, nullptr});
   }
   std::stable_sort(events.begin(), events.end(),
                    [](const DueEvent& first, const DueEvent& second) { return first.node < second.node; });
@@ -250,9 +270,9 @@ void Engine::run_due_nodes(Partition& partition, Duration end_time) {
         node.handle_timer();
       }
     };
-    // This keeps set_timer from queueing the timers that expire right here.
+    // This keeps set_engine_timer from queueing the timers that expire right here.
     const Duration queued_time = std::exchange(node.queued_timer_time_, Duration::min());
-    for (; event != events.end() && event->node == node.address_.node; ++event) {
+    for (; event != events.end() && event->node == node.id_; ++event) {
       if (event->datagram == nullptr) continue;
       run_timers(event->time);
       partition.now = event->time;
@@ -261,7 +281,7 @@ void Engine::run_due_nodes(Partition& partition, Duration end_time) {
     }
     run_timers(end_time);
     node.queued_timer_time_ = queued_time;
-    node.set_timer(node.timer_time_);
+    node.set_engine_timer(node.timer_time_);
   }
 }
 
@@ -279,7 +299,7 @@ void Engine::run_in_time_order(Partition& partition) {
     } else if (SimulatedNode& node = *partition.timers.pop_item(); node.queued_timer_time_ == partition.now) {
       node.queued_timer_time_ = kEndOfTime;
       const Duration timer_time = std::exchange(node.timer_time_, kEndOfTime);
-      timer_time <= partition.now ? node.handle_timer() : node.set_timer(timer_time);
+      timer_time <= partition.now ? node.handle_timer() : node.set_engine_timer(timer_time);
     }
   }
 }
@@ -301,22 +321,30 @@ void Engine::run_capped_link(uint32_t link_index, ThreadState& thread) {
   held.erase(held.begin(), first_later);
 }
 
-void Engine::send_datagram(SimulatedNode& source, const SocketAddress& destination, size_t size) {
-  const NodeAddress destination_address = to_node_address(destination);
+void Engine::send_datagram(SimulatedNode& source, const NetworkPath& path, Bytes bytes, size_t ip_size) {
+  const NodeAddress destination_address = to_node_address(path.remote);
   if (destination_address.node >= nodes_.size()) return;
   Partition& partition = *source.partition_;
   ThreadState& thread = *partition.thread;
-  const Endpoint& sender = source.link_->caller;
+  const Endpoint& sender = source.endpoint_;
   const NodePlacement& receiver = layout_.nodes[destination_address.node];
   ++thread.sent_count;
 
-  SimulatedDatagram* datagram = thread.datagram_cache.allocate_datagram({thread.send_buffer.data(), size});
-  datagram->transit = Transit(partition.now, size + destination.ip.get_header_size());
-  datagram->source = source.address_;
+  SimulatedDatagram* datagram = thread.datagram_cache.allocate_datagram(bytes);
+  datagram->transit = Transit(partition.now, ip_size);
+  datagram->transit.is_tcp = path.transport != Transport::kUdp;
+  datagram->source = {source.id_, source.generations_.at(path.network_id), path.network_id,
+                      source.ports_.get_port(path)};
   datagram->destination = destination_address;
   datagram->sequence = source.sent_count_++;
+  if (sender.is_caller() || receiver.endpoint.is_caller() || datagram->source.port + destination_address.port > 0) {
+    datagram->transit.flow_hash =
+        hash_five_tuple(std::bit_cast<uint64_t>(datagram->source), std::bit_cast<uint64_t>(destination_address));
+  }
+  if (has_host_limits_) thread.network.cross_host(datagram->transit, sender, partition.now);
   if (sender.is_caller()) {
-    thread.network.cross_access_link(datagram->transit, *source.link_, LinkDirection::kForward, partition.random);
+    thread.network.cross_access_link(datagram->transit, source.get_access_link(path.network_id),
+                                     LinkDirection::kForward, partition.random);
   }
   const int link_index = capped_link_indexes_[sender.region * scenario_.regions.size() + receiver.endpoint.region];
   if (link_index >= 0) {
@@ -352,26 +380,33 @@ void Engine::collect_datagrams(uint32_t mailbox_index, ThreadState& thread) {
 void Engine::accept_datagram(SimulatedDatagram* datagram, Partition& partition) {
   SimulatedNode& node = *nodes_[datagram->destination.node];
   Transit& transit = datagram->transit;
-  if (node.link_->caller.is_caller()) {
-    partition.thread->network.cross_access_link(transit, *node.link_, LinkDirection::kReverse, partition.random);
+  if (node.endpoint_.is_caller()) {
+    partition.thread->network.cross_access_link(transit, node.get_access_link(datagram->destination.network_index),
+                                                LinkDirection::kReverse, partition.random);
   }
-  if (transit.copy_count == 0) return partition.thread->datagram_cache.release_datagram(datagram);
-  NetworkShard::finish_transit(transit, node.orders_[datagram->source.node]);
+  if (transit.copy_count == 0 || (transit.is_tcp && transit.corrupted))
+    return partition.thread->datagram_cache.release_datagram(datagram);
+  const uint8_t network_index = std::max(datagram->source.network_index, datagram->destination.network_index);
+  NetworkShard::finish_transit(transit, node.orders_[datagram->source.node * kLabNetworkCount + network_index]);
   if (transit.corrupted) flip_random_bit(datagram->get_bytes(), partition.random);
   partition.datagrams.push_item(std::max(transit.arrival_time, partition.now), datagram);
 }
 
 void Engine::deliver_datagram(SimulatedDatagram* datagram, Partition& partition) {
   SimulatedNode& node = *nodes_[datagram->destination.node];
-  if (datagram->destination.generation == node.address_.generation) {
-    const NetworkPath source{to_socket_address(datagram->source)};
+  const NodeAddress& destination = datagram->destination;
+  if (has_host_limits_) partition.thread->network.cross_host(datagram->transit, node.endpoint_, partition.now);
+  std::optional<NetworkPath> source = node.ports_.find_path(destination.port, to_socket_address(datagram->source));
+  if (source && datagram->transit.copy_count > 0 &&
+      destination.generation == node.generations_[destination.network_index]) {
+    if (datagram->transit.is_tcp) source->transport = Transport::kTls;
     const MutableBytes bytes = datagram->get_bytes();
     // A receiver decrypts in place, so each further copy needs its own bytes.
     for (uint8_t copy_index = 1; copy_index < datagram->transit.copy_count; ++copy_index) {
       std::copy(bytes.begin(), bytes.end(), partition.thread->receive_buffer.begin());
-      node.receive_datagram(source, {partition.thread->receive_buffer.data(), bytes.size()});
+      node.receive_datagram(*source, {partition.thread->receive_buffer.data(), bytes.size()});
     }
-    node.receive_datagram(source, bytes);
+    node.receive_datagram(*source, bytes);
   }
   partition.thread->datagram_cache.release_datagram(datagram);
 }

@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "lab/network/source_ports.h"
 #include "lab/simulator/engine/datagram_pool.h"
 #include "lab/simulator/engine/event_queue.h"
 #include "lab/simulator/engine/task_pool.h"
@@ -22,10 +23,10 @@ inline constexpr size_t kMaxSimulationThreadCount = 64;
 class SimulatedNode : public DatagramSink {
  public:
   MutableBytes begin_datagram() final;
-  void commit_datagram(const NetworkPath& path, size_t size) final;
+  void commit_datagram(const NetworkPath& path, size_t size) override;
 
   // Each generation is another address. What is sent to any but the current one is lost.
-  void set_address_generation(uint16_t generation) { address_.generation = generation; }
+  void set_address_generation(uint8_t network_index, uint32_t generation);
 
  protected:
   virtual void receive_datagram(const NetworkPath& source, MutableBytes datagram) = 0;
@@ -33,22 +34,32 @@ class SimulatedNode : public DatagramSink {
 
   Duration get_time() const;
   // Replaces the node's timer; kEndOfTime cancels it.
-  void set_timer(Duration time);
+  void set_engine_timer(Duration time);
+  // The receiver gets segment with Transport::kTls.
+  void send_tcp_segment(const NetworkPath& path, Bytes segment, size_t ip_size);
+  bool is_caller() const { return endpoint_.is_caller(); }
+
+  SourcePorts ports_;
 
  private:
   friend class Engine;
   struct Partition;
 
+  AccessLink& get_access_link(uint8_t network_index);
+
   Engine* engine_ = nullptr;
   Partition* partition_ = nullptr;
-  NodeAddress address_;
+  EngineNodeId id_ = 0;
+  std::array<uint16_t, kLabNetworkCount> generations_{};
   uint64_t sent_count_ = 0;
   Duration timer_time_ = kEndOfTime;
   // The earliest entry of this node in the partition's timer queue.
   Duration queued_timer_time_ = kEndOfTime;
-  // Relays use only the endpoint.
-  std::optional<AccessLink> link_;
-  absl::flat_hash_map<EngineNodeId, ChannelOrder> orders_;
+  Endpoint endpoint_;
+  // Created on first use.
+  std::array<std::unique_ptr<AccessLink>, kLabNetworkCount> access_links_;
+  // By the source's ID and the caller's network.
+  absl::flat_hash_map<uint32_t, ChannelOrder> orders_;
 };
 
 // Where a node is in the network and in the engine.
@@ -103,7 +114,7 @@ class Engine {
   struct CappedLink;
   struct Mailbox;
 
-  void send_datagram(SimulatedNode& source, const SocketAddress& destination, size_t size);
+  void send_datagram(SimulatedNode& source, const NetworkPath& path, Bytes bytes, size_t ip_size);
   void run_partition(uint32_t partition_index, ThreadState& thread);
   void run_in_time_order(Partition& partition);
   void run_in_node_order(Partition& partition);
@@ -124,6 +135,7 @@ class Engine {
   void run_task(size_t task_index, size_t thread_index);
 
   const Scenario& scenario_;
+  const bool has_host_limits_;
   EngineLayout layout_;
   std::vector<SimulatedNode*> nodes_;
   std::vector<Partition> partitions_;

@@ -39,7 +39,8 @@ uint64_t run_fault_search(const FaultSearchOptions& options, std::ostream& outpu
     for (uint64_t index = next_index++; index < options.seed_count; index = next_index++) {
       const uint64_t seed = options.first_seed + index;
       const std::filesystem::path path = options.output_directory / fmt::format("seed-{}.toml", seed);
-      const std::string text = generate_scenario(seed, options.clock_faults, options.adds_cpu_faults);
+      const std::string text =
+          generate_scenario(seed, options.clock_faults, options.adds_cpu_faults, options.has_many_workers);
       const Scenario scenario =
           options.scenario_path.empty() ? parse_scenario(text, path) : load_scenario(options.scenario_path, seed);
       ExcuseCounts excuses;

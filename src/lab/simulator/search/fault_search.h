@@ -14,6 +14,7 @@ struct FaultSearchOptions {
   std::filesystem::path output_directory;
   ClockFaultKind clock_faults = ClockFaultKind::kNone;
   bool adds_cpu_faults = false;
+  bool has_many_workers = false;
   // If not empty, each seed plays this file in place of a generated scenario, and no file is written.
   std::filesystem::path scenario_path;
 };

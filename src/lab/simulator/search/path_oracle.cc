@@ -8,6 +8,7 @@ namespace {
 
 // The IP rate that one flow's audio may use: 48 kbit/s of payload, with headers, feedback and repair.
 constexpr DataRate kAudioFlowRate = DataRate::from_kbit_s(200);
+constexpr double kAudioFlowPacketRate = 150;
 // What the probes and updates between the relays of two small regions may use.
 constexpr DataRate kControlRate = DataRate::from_kbit_s(200);
 // The smallest MTU that the product supports: that which every IPv4 host must accept.
@@ -16,7 +17,12 @@ constexpr uint32_t kMinSupportedMtu = 576;
 constexpr Duration kCpuRecoveryTime = 2s;
 
 bool meets_requirement(const LinkConditions& conditions, const PathRequirement& requirement, DataRate needed_rate) {
-  return conditions.loss_fraction + conditions.corrupt_fraction <= requirement.max_loss_fraction &&
+  // The oracle cannot tell when such a link carries the audio.
+  if (conditions.trace) return false;
+  if (conditions.udp_packet_limit && conditions.udp_packet_limit->packets_per_second < kAudioFlowPacketRate)
+    return false;
+  return conditions.udp_capacity.value_or(needed_rate) >= needed_rate &&
+         conditions.loss_fraction + conditions.corrupt_fraction <= requirement.max_loss_fraction &&
          conditions.mtu >= kMinSupportedMtu && conditions.capacity.value_or(needed_rate) >= needed_rate;
 }
 
@@ -75,7 +81,8 @@ std::vector<TimeSpan> PathOracle::list_spans_with_path(CallerIndex sender, const
 bool PathOracle::is_relay_working(RelayIndex relay, const TimeSpan& span) const {
   return std::none_of(scenario_.events.begin(), scenario_.events.end(), [&](const Event& event) {
     if (event.action != EventAction::kKill && event.action != EventAction::kPause &&
-        event.action != EventAction::kDrain && event.action != EventAction::kBlackHole && !event.is_cpu_event()) {
+        event.action != EventAction::kDrain && event.action != EventAction::kBlackHole &&
+        event.action != EventAction::kLimitPackets && !event.is_cpu_event()) {
       return false;
     }
     // A drained relay restarts only after it has exited.
@@ -106,12 +113,12 @@ std::optional<Duration> PathOracle::find_hop_cost(const Endpoint& source, const 
           !meets_requirement(shared_cap, requirement, shared_rate)) {
         return std::nullopt;
       }
-      Duration delay = conditions.delay + conditions.jitter;
+      Duration delay = conditions.delay + conditions.jitter + conditions.batch_interval;
       if (is_access) {
         conditions = from.is_caller() ? state.get_access_conditions(from, LinkDirection::kForward)
                                       : state.get_access_conditions(to, LinkDirection::kReverse);
         if (!meets_requirement(conditions, requirement, kAudioFlowRate)) return std::nullopt;
-        delay += conditions.delay + conditions.jitter;
+        delay += conditions.delay + conditions.jitter + conditions.batch_interval;
       }
       // Acknowledgements must come back within the deadline too, or the hop cannot be told from a dead one.
       if (delay > requirement.max_delay) return std::nullopt;

@@ -20,21 +20,26 @@ constexpr int kMaxRelaysPerRegion = 3;
 constexpr int kMaxGroupCount = 3;
 constexpr int kMaxCallsPerGroup = 3;
 constexpr int kMaxEventCount = 6;
+// Up to the workers of a relay at its rated load, with a count that does not divide the 256 steering values.
+constexpr std::array kLargeWorkerCounts{8, 13, 32, 32};
 
 // Each statement draws at most once, because the order in which function arguments are evaluated is unspecified.
 class ScenarioGenerator {
  public:
-  ScenarioGenerator(uint64_t seed, ClockFaultKind clock_faults, bool adds_cpu_faults)
+  ScenarioGenerator(uint64_t seed, ClockFaultKind clock_faults, bool adds_cpu_faults, bool has_many_workers)
       : random_(seed), has_truthful_kernels_(clock_faults == ClockFaultKind::kReported) {
     add_line("duration_s = {}\nwarmup_s = 3\nseed = {}", kDurationSeconds, seed);
     add_regions();
-    add_mesh();
+    const int worker_count = has_many_workers ? kLargeWorkerCounts[mix_bits(seed) % kLargeWorkerCounts.size()] : 0;
+    add_mesh(worker_count);
     add_links();
     group_count_ = draw_integer(1, kMaxGroupCount);
     for (int group = 0; group < group_count_; ++group) add_group(group);
     for (int count = draw_integer(1, kMaxEventCount); count > 0; --count) add_event();
     if (clock_faults != ClockFaultKind::kNone) add_clock_faults();
     for (int count = adds_cpu_faults ? draw_integer(1, 2) : 0; count > 0; --count) add_cpu_fault();
+    if (has_many_workers && random_.draw_chance(0.5)) add_worker_stall(worker_count);
+    if (has_many_workers && random_.draw_chance(0.2)) add_packet_limit();
   }
 
   const std::string& get_text() const { return text_; }
@@ -70,10 +75,13 @@ class ScenarioGenerator {
     }
   }
 
-  void add_mesh() {
+  // A worker_count other than 0 replaces the drawn one.
+  void add_mesh(int worker_count) {
     control_count_ = draw_element<int>({3, 3, 5});
     add_line("\n[mesh]\ncontrol_nodes = {}", control_count_);
-    add_with_chance(0.2, "relay_workers", 2, 3);
+    const int drawn_worker_count = random_.draw_chance(0.2) ? draw_integer(2, 3) : 0;
+    if (worker_count == 0) worker_count = drawn_worker_count;
+    if (worker_count > 0) add_line("relay_workers = {}", worker_count);
     add_with_chance(0.3, "relay_clock_drift_ppm", 1, 50);
   }
 
@@ -286,6 +294,24 @@ class ScenarioGenerator {
     add_line("stall_ms = {}", draw_element<int>({5, 50, 100, 150, 500}));
   }
 
+  void add_worker_stall(int worker_count) {
+    const int start_tenths = draw_integer(10, 10 * kLastFaultStartSeconds);
+    start_event("stall", start_tenths, start_tenths + draw_integer(5, 60));
+    add_line("target = \"{}\"", draw_relay());
+    // Worker 0 has duties that the others lack.
+    add_line("worker = {}", random_.draw_chance(0.3) ? 0 : draw_integer(1, worker_count - 1));
+    add_line("percent = {}", draw_element<int>({20, 50, 100}));
+    add_line("stall_ms = {}", draw_element<int>({100, 500, 2000}));
+  }
+
+  void add_packet_limit() {
+    const int start_tenths = draw_integer(10, 10 * kLastFaultStartSeconds);
+    start_event("limit_packets", start_tenths, draw_end_time(0.5, start_tenths));
+    add_line("target = \"{}\"", draw_relay());
+    add_line("packets_per_second = {}", draw_element<int>({200, 500, 1000, 2000}));
+    add_line("packet_window_ms = {}", draw_element<int>({10, 1000}));
+  }
+
   Random random_;
   const bool has_truthful_kernels_;
   std::string text_;
@@ -298,8 +324,8 @@ class ScenarioGenerator {
 
 }  // namespace
 
-std::string generate_scenario(uint64_t seed, ClockFaultKind clock_faults, bool adds_cpu_faults) {
-  return ScenarioGenerator(seed, clock_faults, adds_cpu_faults).get_text();
+std::string generate_scenario(uint64_t seed, ClockFaultKind clock_faults, bool adds_cpu_faults, bool has_many_workers) {
+  return ScenarioGenerator(seed, clock_faults, adds_cpu_faults, has_many_workers).get_text();
 }
 
 }  // namespace wovenline
