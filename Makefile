@@ -3,12 +3,15 @@ BUILD_DIRECTORY ?= build
 # A compiler process takes up to 1.5 GiB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 / 1500000) + 1; print jobs < cores ? jobs : cores }' /proc/meminfo)
 CMAKE_OPTIONS ?=
+# The commit of release 0.2.1.
+PREVIOUS_RELEASE ?= cb43185
+PREVIOUS_DIRECTORY = $(BUILD_DIRECTORY)/release-$(PREVIOUS_RELEASE)
 
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 COMPILE = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 LIST_EXPECTED_FAILURES = sed -nE '/^(EXPECTED FAILURE|UNEXPECTED PASS)/p' $(BUILD_DIRECTORY)/Testing/Temporary/LastTest.log
 
-.PHONY: build package build-all test demo scorecard bench format clean
+.PHONY: build package build-all test upgrade-test demo scorecard bench format clean
 
 build:
 	scripts/install_packages.sh
@@ -29,6 +32,13 @@ test: build-all
 	@$(LIST_EXPECTED_FAILURES)
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -L process --parallel $$((($(JOBS) + 7) / 8))
 	@$(LIST_EXPECTED_FAILURES)
+
+upgrade-test: build
+	mkdir -p $(PREVIOUS_DIRECTORY)
+	git archive $(PREVIOUS_RELEASE) | tar -x -C $(PREVIOUS_DIRECTORY)
+	$(MAKE) -C $(PREVIOUS_DIRECTORY) build BUILD_DIRECTORY=build
+	WOVENLINE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) WOVENLINE_PREVIOUS_DIRECTORY=$(PREVIOUS_DIRECTORY) PYTHONPATH=tests/support \
+	  python3 -B tests/upgrade/upgrade_test.py
 
 demo: build
 	$(BUILD_DIRECTORY)/wovenline run scenarios/extra/demo.toml --out $(BUILD_DIRECTORY)/demo

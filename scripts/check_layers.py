@@ -7,17 +7,19 @@ import sys
 from pathlib import Path
 
 PROTOCOL_BASE = {"common", "wire", "clock", "link"}
-BELOW_RUNTIME = PROTOCOL_BASE | {"routing", "relay", "client", "control", "net", "sdk"}
+BELOW_RUNTIME = PROTOCOL_BASE | {"flow", "routing", "relay", "client", "turn", "control", "net", "sdk"}
 
 # The other layers that each layer may include.
 ALLOWED_LAYERS: dict[str, set[str]] = {
     "common": set(),
     "wire": {"common"},
     "clock": {"common", "wire"},
+    "flow": {"common", "wire", "clock"},
     "link": {"common", "wire", "clock"},
     "routing": PROTOCOL_BASE,
-    "relay": PROTOCOL_BASE | {"routing"},
-    "client": PROTOCOL_BASE,
+    "relay": PROTOCOL_BASE | {"flow", "routing"},
+    "client": PROTOCOL_BASE | {"flow"},
+    "turn": PROTOCOL_BASE | {"flow", "routing", "relay", "client"},
     "control": PROTOCOL_BASE | {"routing"},
     "net": PROTOCOL_BASE,
     "sdk": PROTOCOL_BASE | {"client", "net"},
@@ -27,14 +29,15 @@ ALLOWED_LAYERS: dict[str, set[str]] = {
 }
 
 # Protocol logic has no sockets, threads or clocks, so that the simulator can drive it.
-PROTOCOL_LAYERS = {"common", "wire", "link", "routing", "relay", "client", "control"}
+PROTOCOL_LAYERS = {"common", "wire", "clock", "flow", "link", "routing", "relay", "client", "turn", "control"}
 DRIVER_HEADER = re.compile(r"(sys|linux|netinet)/.*|boost/(asio|beast).*|(unistd|pthread|poll|netdb|fcntl|time)\.h"
                            r"|thread|future|condition_variable|ctime|fstream|filesystem")
 CLOCK_CALL = re.compile(r"_clock::now\(|\b(clock_gettime|gettimeofday)\(")
 
 # The SDK ships inside applications, so it depends on few libraries.
-SDK_LAYERS = PROTOCOL_BASE | {"client", "net", "sdk"}
-SDK_HEADER_DIRECTORIES = SDK_LAYERS | {"wovenline", "openssl", "isa-l", "sys", "linux", "netinet", "arpa", "asm"}
+SDK_LAYERS = PROTOCOL_BASE | {"flow", "client", "net", "sdk"}
+SDK_HEADER_DIRECTORIES = SDK_LAYERS | {"wovenline", "openssl", "isa-l", "protozero", "sys", "linux", "netinet", "arpa",
+                                       "asm"}
 
 SOURCE_SUFFIXES = {".h", ".hpp", ".c", ".cc"}
 

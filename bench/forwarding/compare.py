@@ -15,7 +15,8 @@ from scenario_text import (ACCESS_DELAY_MS, LAYERS, LOSS_PERCENT, TRUNK_DELAY_MS
                            format_chain, format_star)
 from veth_network import enter_veth_network
 
-CONTENDERS = ["wovenline", "coturn", "bare"]
+# "turn" is Wovenline with coturn's clients.
+CONTENDERS = ["wovenline", "coturn", "turn", "bare"]
 # The mesh, the destination of the calls from region a, and the relays on a call's path.
 TOPOLOGIES = {"two_relay": (format_chain("ab"), "b", 2), "one_relay": (format_chain("a"), "a", 1),
               "zipf_trunks": (format_star(ZIPF_TRUNK_COUNT), "*", 2)}
@@ -93,8 +94,9 @@ class Comparison:
             return self.runs[-1]
 
         calls_per_core = call_count / core_count
-        # Wovenline must repair the links' loss. The others need only pass what the links deliver.
-        possible_percent = 100 * (1 if contender == "wovenline" else (1 - LOSS_PERCENT / 100) ** (relay_count + 1))
+        # Wovenline must repair every link but a TURN client's own. The others need only pass what the links deliver.
+        unrepaired_link_count = {"wovenline": 0, "turn": 2}.get(contender, relay_count + 1)
+        possible_percent = 100 * (1 - LOSS_PERCENT / 100) ** unrepaired_link_count
         on_time_percent = {layer: report[layer]["on_time_percent"] or 0.0 for layer in LAYERS}
         link_delay_ms = 2 * ACCESS_DELAY_MS + (relay_count - 1) * TRUNK_DELAY_MS
         added_latency_ms = (report["audio"]["latency_p50_ms"] or 400) - link_delay_ms
@@ -146,7 +148,8 @@ class Comparison:
     def compare_contenders(self, topology: str) -> dict[str, float | None]:
         """Returns each contender's median calls per core."""
         call_counts = self.call_counts.setdefault(topology, {})
-        results: dict[str, list[float]] = {contender: [] for contender in self.arguments.contenders}
+        results: dict[str, list[float]] = {contender: [] for contender in self.arguments.contenders
+                                           if contender != "turn" or topology == "two_relay"}
         for contender in results:
             call_counts[contender] = (self.arguments.calls or call_counts.get(contender)
                                       or self.find_highest_call_count(topology, contender))
@@ -182,6 +185,8 @@ def main() -> int:
         ours, coturn = medians.get("wovenline"), medians.get("coturn")
         result[f"{topology}_calls_per_core"] = medians
         result[f"{topology}_ratio"] = ours / coturn if ours and coturn else None
+        if "turn" in medians:
+            result["turn_ratio"] = medians["turn"] / coturn if medians["turn"] and coturn else None
     print(json.dumps(result))
     result["call_counts"] = comparison.call_counts
     result["runs"] = [asdict(run) for run in comparison.runs]

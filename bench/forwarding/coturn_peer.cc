@@ -16,7 +16,6 @@ constexpr uint16_t kPeerAddressAttribute = 0x12;
 constexpr uint16_t kRelayedAddressAttribute = 0x16;
 constexpr uint16_t kRequestedTransportAttribute = 0x19;
 constexpr uint16_t kMappedAddressAttribute = 0x20;
-constexpr uint16_t kChannelNumber = 0x4000;
 constexpr uint16_t kIpv4Family = 1;
 
 constexpr uint32_t join_halves(uint16_t high, uint16_t low) { return uint32_t{high} << 16 | low; }
@@ -104,7 +103,7 @@ void connect_through_coturn(PlainCallers& callers) {
         if (!has_allocation[index]) return ByteVector{};
         return build_stun_request(
             kChannelBindMethod, index,
-            {join_halves(kChannelNumberAttribute, 4), join_halves(kChannelNumber, 0),
+            {join_halves(kChannelNumberAttribute, 4), join_halves(kPlainChannelNumber, 0),
              join_halves(kPeerAddressAttribute, 8), join_halves(kIpv4Family, peer.port ^ kMagicCookie >> 16),
              peer.ip.to_ipv4() ^ kMagicCookie});
       },
@@ -115,9 +114,7 @@ void connect_through_coturn(PlainCallers& callers) {
       callers[index].relay_address = public_addresses[index ^ 1];
       continue;
     }
-    callers[index].write_prefix = [](ByteWriter& writer, size_t payload_size) {
-      writer.write<uint32_t>(htonl(join_halves(kChannelNumber, payload_size)));
-    };
+    callers[index].write_prefix = write_channel_header;
   }
 }
 

@@ -1,4 +1,4 @@
-// Usage: forwarding_peers coturn|bare SCENARIO OUTPUT_DIRECTORY SOFTIRQ_PID
+// Usage: forwarding_peers coturn|turn|bare SCENARIO OUTPUT_DIRECTORY SOFTIRQ_PID
 // Plays the scenario's calls through a peer's relays and the link emulator, and writes report.json with those fields
 // of `wovenline run` that compare.py reads. Each caller uses the first relay of its region. SOFTIRQ_PID is 0 on
 // loopback.
@@ -21,6 +21,7 @@
 #include "runtime/support/child_process.h"
 #include "runtime/support/files.h"
 #include "runtime/support/process_limits.h"
+#include "turn_peer.h"
 
 namespace wovenline {
 namespace {
@@ -39,8 +40,8 @@ std::vector<Duration> read_cpu_times_at(Instant time, const std::vector<pid_t>& 
   return cpu_times;
 }
 
-nlohmann::json play_scenario(bool uses_coturn, const Scenario& scenario, const std::filesystem::path& directory,
-                             pid_t softirq_pid) {
+nlohmann::json play_scenario(std::string_view contender, const Scenario& scenario,
+                             const std::filesystem::path& directory, pid_t softirq_pid) {
   const BlockReservation reservation;
   const AddressPlan& addresses = reservation.get_plan();
   const CallPlan plan = make_call_plan(scenario, scenario.seed);
@@ -54,7 +55,7 @@ nlohmann::json play_scenario(bool uses_coturn, const Scenario& scenario, const s
     callers.emplace_back(get_planned_caller_ip(index),
                          SocketAddress{addresses.get_advertised_ip(relay), kLabRelayPort});
   }
-  const size_t port_count = uses_coturn ? callers.size() : 0;
+  const size_t port_count = contender == "coturn" ? callers.size() : 0;
   for (size_t index = 0; index < port_count; ++index) config.relay_udp_ports.push_back(kFirstAllocationPort + index);
   Emulator emulator(scenario, config);
   emulator.start_workers();
@@ -62,12 +63,15 @@ nlohmann::json play_scenario(bool uses_coturn, const Scenario& scenario, const s
   std::list<ChildProcess> relays;
   for (RelayIndex relay = 0; relay < scenario.relays.size(); ++relay) {
     const SocketAddress address{addresses.get_listen_ip(relay), kLabRelayPort};
-    relays.emplace_back(ChildProcessOptions{
-        uses_coturn ? make_coturn_arguments(address, scenario.relay_worker_count, port_count, directory)
-                    : std::vector<std::string>{get_executable_path(), "bare-relay", address.to_string()},
-        directory / (scenario.relays[relay].name + ".log")});
+    std::vector<std::string> arguments{get_executable_path(), "bare-relay", address.to_string()};
+    if (contender == "coturn")
+      arguments = make_coturn_arguments(address, scenario.relay_worker_count, port_count, directory);
+    if (contender == "turn") arguments = make_turn_relay_arguments(scenario, addresses, relay, directory);
+    relays.emplace_back(ChildProcessOptions{arguments, directory / (scenario.relays[relay].name + ".log")});
   }
-  uses_coturn ? connect_through_coturn(callers) : connect_through_bare_relays(callers);
+  if (contender == "coturn") connect_through_coturn(callers);
+  if (contender == "turn") connect_through_turn_relays(addresses, callers);
+  if (contender == "bare") connect_through_bare_relays(callers);
 
   const Instant start_time = read_monotonic_clock() + kWarmup;
   const Instant end_time = start_time + scenario.duration;
@@ -104,15 +108,14 @@ int main(int argument_count, char** arguments) try {
   using namespace wovenline;
   const std::string mode = argument_count > 1 ? arguments[1] : "";
   if (mode == "bare-relay" && argument_count == 3) run_bare_relay(SocketAddress::parse_text(arguments[2]).value());
-  if ((mode != "coturn" && mode != "bare") || argument_count != 5) {
-    throw InputError("usage: forwarding_peers coturn|bare SCENARIO OUTPUT_DIRECTORY SOFTIRQ_PID");
+  if ((mode != "coturn" && mode != "turn" && mode != "bare") || argument_count != 5) {
+    throw InputError("usage: forwarding_peers coturn|turn|bare SCENARIO OUTPUT_DIRECTORY SOFTIRQ_PID");
   }
   raise_open_file_limit();
   const std::filesystem::path directory = std::filesystem::absolute(arguments[3]);
   std::filesystem::create_directories(directory);
-  write_file_atomically(
-      directory / "report.json",
-      play_scenario(mode == "coturn", load_scenario(arguments[2]), directory, std::stoi(arguments[4])).dump(2));
+  write_file_atomically(directory / "report.json",
+                        play_scenario(mode, load_scenario(arguments[2]), directory, std::stoi(arguments[4])).dump(2));
   return 0;
 } catch (const std::exception& error) {
   std::cerr << "error: " << error.what() << '\n';

@@ -57,7 +57,8 @@ class PlaybackThread {
     for (size_t packet_index = 0; packet_index < frame.packet_count; ++packet_index) {
       ByteWriter writer(send_batch_.begin_datagram());
       caller.write_prefix(writer, frame.get_packet_size(packet_index));
-      writer.reserve_bytes(frame.get_packet_size(packet_index) - kTrailerSize);
+      ByteWriter(writer.reserve_bytes(frame.get_packet_size(packet_index) - kTrailerSize))
+          .write_bytes(std::array<uint8_t, 2>{0x80, get_plain_payload_type(frame.layer)});
       writer.write<int64_t>(now.time_since_epoch().count());
       writer.write<uint8_t>(to_index(frame.layer));
       send_batch_.commit_datagram({caller.relay_address}, writer.get_size());

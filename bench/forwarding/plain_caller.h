@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "common/bytes.h"
+#include "common/ids.h"
 #include "net/udp_socket.h"
 
 namespace wovenline {
@@ -17,6 +18,16 @@ struct PlainCaller {
   SocketAddress relay_address;
   std::function<void(ByteWriter& writer, size_t payload_size)> write_prefix = [](ByteWriter&, size_t) {};
 };
+
+inline constexpr uint16_t kPlainChannelNumber = 0x4000;
+
+// The write_prefix of a TURN client.
+inline void write_channel_header(ByteWriter& writer, size_t payload_size) {
+  writer.write<uint32_t>(__builtin_bswap32(kPlainChannelNumber << 16 | payload_size));
+}
+
+// Each payload starts like RTP.
+constexpr uint8_t get_plain_payload_type(Layer layer) { return 96 + to_index(layer); }
 
 // Callers 2n and 2n + 1 form a call.
 using PlainCallers = std::deque<PlainCaller>;

@@ -14,6 +14,11 @@ FAULT_START_S, SETTLED_START_S, FAULT_END_S, RECOVERED_START_S, DURATION_S = 6, 
 MAX_IDEAL_MISS_FRACTION = 0.002
 MIN_QUEUE_BYTES = 3000
 POLICER_BUCKET_MS = 5
+# Per trace_model: the ranges of the mean rate, in Mbit/s, and of the delay, in ms.
+RADIO_RANGES = {"lte": ((2, 10), (15, 35)), "umts": ((0.8, 1.5), (25, 45)), "weak": ((0.5, 0.9), (15, 35)),
+                "wifi": ((5, 20), (3, 15)), "starlink": ((3, 10), (12, 25))}
+# A generated link has this share of its mean rate for about nine tenths of the time.
+DEPENDABLE_TRACE_FRACTION = 0.55
 VIDEO_LADDERS: list[list[int]] = [[], [300], [300, 500], [150, 350, 700], [300, 500, 800]]
 
 
@@ -33,8 +38,8 @@ class Case:
     def list_links(self) -> list[tuple[Table, float]]:
         """Return each link of a flow with the least rate, in kbit/s, that is the flow's fair share of it."""
         links = [(self.access, 1), (self.access, 1)] + [(trunk, self.call_count) for trunk in self.trunks]
-        return [(link, 1000 * link.get("capacity_mbit_s", math.inf) / flow_count / (1 + link.get("competing_flows", 0))
-                 * (1 - link.get("capacity_variation_percent", 0) / 100)) for link, flow_count in links]
+        return [(link, 1000 * get_dependable_mbit_s(link) / flow_count / (1 + link.get("competing_flows", 0)))
+                for link, flow_count in links]
 
     def estimate_ideal_miss_fraction(self) -> float:
         """Return the audio that a sender with known capacities misses, using retransmission and up to two copies."""
@@ -70,6 +75,12 @@ class Case:
                    {"name": "recovered", "from_s": RECOVERED_START_S, "until_s": DURATION_S - 1.6}]
         document = {"duration_s": DURATION_S} | self.scenario | {"windows": windows}
         return "".join(f"{key} = {format_value(value)}\n" for key, value in document.items())
+
+
+def get_dependable_mbit_s(link: Table) -> float:
+    if "trace_mbit_s" in link:
+        return float(DEPENDABLE_TRACE_FRACTION * link["trace_mbit_s"])
+    return float(link.get("capacity_mbit_s", math.inf) * (1 - link.get("capacity_variation_percent", 0) / 100))
 
 
 def format_value(value: Any) -> str:
@@ -227,6 +238,16 @@ def generate_cellular(rng: random.Random) -> Case:
     return case
 
 
+def generate_radio(rng: random.Random) -> Case:
+    """Both callers' links stall, batch and vary as recorded radios do, and the encoders follow their targets."""
+    model, (rate_range, delay_range) = rng.choice(list(RADIO_RANGES.items()))
+    access = {"delay_ms": rng.uniform(*delay_range), "trace_model": model,
+              "trace_mbit_s": draw_log_uniform(rng, *rate_range), "queue_bytes": int(draw_log_uniform(rng, 6e4, 1e6))}
+    case = make_access_case(rng, access, {}, VIDEO_LADDERS[1:])
+    case.scenario["calls"][0] |= {"key_frames_on_demand": True, "follows_target": True}
+    return case
+
+
 FAMILIES: dict[str, Callable[[random.Random], Case]] = {
     "thin_access": generate_thin_access,
     "access_fall": generate_access_fall,
@@ -237,6 +258,7 @@ FAMILIES: dict[str, Callable[[random.Random], Case]] = {
     "packet_queue": generate_packet_queue,
     "competing_flows": generate_competing_flows,
     "cellular": generate_cellular,
+    "radio": generate_radio,
 }
 
 

@@ -80,6 +80,9 @@ def get_video_percent(window: Table, case: Case) -> float | None:
     layer_kbit_s = case.video_kbit_s[:case.count_fitting_layers()]
     if not layer_kbit_s:
         return None
+    if case.scenario["calls"][0].get("follows_target"):  # A low target alone would make every frame usable.
+        decodable_kbit_s = sum(window[f"video{index}"]["decodable_kbit_s"] or 0 for index in range(len(layer_kbit_s)))
+        return min(100.0, 100 * decodable_kbit_s / sum(layer_kbit_s))
     has_key_frames_on_demand = case.scenario["calls"][0].get("key_frames_on_demand")
     key = "decodable_frame_percent" if has_key_frames_on_demand else "complete_frame_percent"
     return statistics.fmean([window[f"video{index}"][key] or 0 for index in range(len(layer_kbit_s))], layer_kbit_s)

@@ -4,7 +4,7 @@
 set -euo pipefail
 ip=$1 output_directory=$2
 
-# Repaired packets arrive out of order, at most 400 ms after they were sent.
+# A recording can wait for every repaired packet. Live playback needs far less latency: see docs/gateway.md.
 pipeline=(udpsrc address="$ip" port=6004 caps="application/x-rtp,media=audio,encoding-name=OPUS,clock-rate=48000"
   ! rtpjitterbuffer latency=400 ! rtpopusdepay ! opusdec ! audioconvert ! "audio/x-raw,format=S16LE,channels=1"
   ! filesink async=false location="$output_directory/audio.raw")

@@ -21,6 +21,13 @@ links = [{ between = ["a", "b"], delay_ms = 20 }]
 calls = [{ name = "main", count = 2, from = "a", to = "b", video_kbit_s = [300] }]
 events = [{ at_s = 0, action = "kill", target = "b" }]
 """
+TRIANGLE_SCENARIO = """
+duration_s = 1
+warmup_s = 1
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 1 }, { name = "c", relays = 1 }]
+links = [{ between = ["a", "b"], delay_ms = 10 }, { between = ["a", "c"], delay_ms = 15 },
+         { between = ["b", "c"], delay_ms = 15 }]
+"""
 
 
 class UpTest(ProcessTestCase):
@@ -56,6 +63,64 @@ class UpTest(ProcessTestCase):
         stream = self.start_audio(call, [self.cluster["regions"][region]["caller_ip"] for region in "ab"])
         stream.wait_for_audio()
         return stream
+
+    def test_a_policy_moves_a_call_off_a_link_and_a_relay_without_loss(self):
+        self.start_cluster(scenario=TRIANGLE_SCENARIO)
+        stream = self.start_call()
+        first_number = stream.wait_for_audio()
+
+        def wait_for_route(condition, description):
+            def find_route():
+                routes = [row["path"] for row in self.get_view("routes", "--relays")["routes"]]
+                return routes and all(map(condition, routes)) and routes[0]
+            return wait_until(find_route, description)
+
+        def change_policy(*arguments, **options):
+            return self.run_wovenline("policy", *arguments, "--state-dir", "state", **options)
+
+        self.assertIn('region "x"', change_policy("drain", "link", "a", "x", expected_status=2).stderr)
+        change_policy("price", "250", "b", "a")
+        self.assertIn("250", change_policy("drain", "link", "a", "b").stdout)
+        route = wait_for_route(lambda route: "c-0" in route, "a detour")
+        relay = "a-0" if "a-0" in route else "a-1"
+        change_policy("drain", "relay", relay)
+        wait_for_route(lambda route: relay not in route, "another primary")
+        change_policy("undrain", "link", "a", "b")
+        change_policy("deny-transit", "c")
+        wait_for_route(lambda route: "c-0" not in route, "the direct link")
+        self.assert_no_loss_since(stream, first_number)
+        wait_until(lambda: self.get_view("policy")["pending_relay_count"] == 0, "all relays to have the policy")
+        self.assertEqual(len(self.get_view("policy")["rules"]), 3)
+
+    def test_the_event_stream_shows_a_call_that_degrades_recovers_and_ends(self):
+        self.start_cluster(scenario=TRIANGLE_SCENARIO)
+        self.start_call()
+        url, token = self.cluster["control_urls"][0], self.cluster["api_token"]
+        pages = []
+
+        def read_page():
+            query = f"?cursor={pages[-1]['next_cursor']}" if pages else ""
+            try:
+                pages.append(json.loads(send_request(f"{url}/v1/events{query}", token)))
+            except urllib.error.HTTPError as error:
+                self.assertEqual(error.code, 503)
+            return pages
+
+        def list_events(event_type):
+            return [event for page in read_page() for event in page["events"] if event["type"] == event_type]
+
+        def get_statuses():
+            return {event["participant"]: event["degraded"] for event in list_events("status")}
+
+        wait_until(read_page, "a cursor")
+        gateway = self.gateways[0]
+        gateway.send_signal(signal.SIGSTOP)
+        wait_until(lambda: get_statuses().get("pb"), "the receiver to be degraded")
+        gateway.send_signal(signal.SIGCONT)
+        wait_until(lambda: not get_statuses()["pb"], "the receiver to recover")
+        send_request(f"{url}/v1/calls/test-call", token, method="DELETE")
+        self.assertEqual(wait_until(lambda: list_events("call_ended"), "a record")[0]["record"]["call_id"], "test-call")
+        self.assertFalse(any(page["has_gap"] for page in pages))
 
     def test_two_clusters_run_at_once_and_no_process_outlives_its_launcher(self):
         launchers = [self.start_cluster("first"), self.start_cluster("second")]
@@ -102,7 +167,9 @@ class UpTest(ProcessTestCase):
         self.inject_event(action="kill", target="control-leader", disk="old", until_s=1)
         self.assertEqual([get_process_state(pid) for pid in (nodes[leader["name"]]["pid"], leader["etcd_pid"])],
                          [None, None])
-        wait_until(lambda: not self.get_view("status")["problems"], "the old leader to rejoin")
+        # The clock step remains a problem.
+        wait_until(lambda: all(problem.startswith("Relay b-0 has a wall clock")
+                               for problem in self.get_view("status")["problems"]), "the old leader to rejoin")
         self.assertEqual(self.get_view("call", "test-call")["call_id"], "test-call")
 
         leader = self.get_leader()

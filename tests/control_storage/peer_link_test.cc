@@ -83,5 +83,20 @@ TEST_F(PeerLinkTest, JoinThatMakesProgressOutlastsItsTimeout) {
   wait_until_each_node_has_all_calls();
 }
 
+// etcd 3.4 passes this by itself, and 3.5 through StaleConnectionMonitor.
+TEST_F(PeerLinkTest, AdmissionResumesAfterAFirewallDropsTheEstablishedConnections) {
+  create_cluster({.use_tls = true});
+  ASSERT_TRUE(
+      run_shell(fmt::format("nft 'add chain ip test input {{ type filter hook input priority 0; }}' && "
+                            "ports=$(ss -Htn state established dport = {0} | awk '{{ sub(/.*:/, \"\", $3); print $3 "
+                            "}}' | sort -u | paste -sd,) && "
+                            "nft \"add rule ip test input tcp sport {{ $ports }} tcp dport {0} drop;"
+                            "add rule ip test input tcp dport {{ $ports }} tcp sport {0} drop\"",
+                            kLabEtcdPeerPort)));
+  EXPECT_FALSE(cluster_->send_request(0, "PUT", "/v1/calls/first", make_call_body(), 1s).has_status(201));
+  admit_call("second");
+  expect_all_calls_present();
+}
+
 }  // namespace
 }  // namespace wovenline

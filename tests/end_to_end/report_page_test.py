@@ -59,6 +59,31 @@ expect = { "calls.admitted" = { min = 12.00001 } }""")
         self.assertEqual(shown, {"flows": ["12", "12"], "bound": "≥ 12.00001", "fault_count": 2, 4: 1, 8: 0, 13: 1})
         self.assertEqual(browser.execute_script("return formatNumber(99.9996)"), "99.9996")
 
+    def test_drops_of_a_small_link_and_moves_are_charted_with_their_paths(self):
+        (self.directory / "scenario.toml").write_text("""
+duration_s = 8
+regions = [{ name = "a" }, { name = "b" }, { name = "c" }, { name = "d" }, { name = "e" }, { name = "x" }]
+link_defaults = { delay_ms = 10 }
+links = [{ between = ["a", "b"] }, { between = ["b", "c"] }, { between = ["a", "c"] }, { between = ["c", "d"] },
+         { between = ["d", "e"] }, { between = ["e", "x"] }]
+calls = [{ name = "busy", count = 2, from = "a", to = "e", video_kbit_s = [800] },
+         { name = "small", count = 1, from = "e", to = "x" }]
+events = [{ at_s = 3, action = "cut_link", between = ["a", "c"] },
+          { at_s = 2, until_s = 3, action = "set_link", between = ["e", "x"], capacity_mbit_s = 0.07 }]
+expect = { "wire.max_queue_drop_percent" = { max = 0 } }""")
+        self.run_wovenline("simulate", "scenario.toml", "--out", ".", expected_status=1)
+        browser = self.enterContext(Browser())
+        browser.get((self.directory / "report.html").as_uri())
+
+        def read_legend(title, time_s):
+            browser.execute_script("selectTime(arguments[0])", time_s)
+            return dict(zip(browser.list_texts("h3:has(+ .legend)"), browser.list_texts(".legend")))[title]
+
+        self.assertNotIn("e → x", read_legend("Load offered to the busiest links, Mbit/s", 2.5))
+        self.assertRegex(read_legend("Dropped by the caps of the worst links, %", 2.5), "e → x: [1-9]")
+        self.assertIn("a → b → c → d → e: 0 ", read_legend("Moves, by the new path, per 0.5 s", 1))
+        self.assertIn("a → b → c → d → e: 2 ", read_legend("Moves, by the new path, per 0.5 s", 3.2))
+
 
 if __name__ == "__main__":
     unittest.main()

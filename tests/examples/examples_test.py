@@ -9,6 +9,7 @@ import tempfile
 import time
 import unittest
 import urllib.request
+import wave
 from pathlib import Path
 
 BUILD_DIRECTORY = Path(os.environ["WOVENLINE_BUILD_DIRECTORY"]).resolve()
@@ -113,6 +114,33 @@ class ExamplesTest(unittest.TestCase):
             self.assertLess(record["longest_audio_gap_ms"], 1000, record)
             self.assertGreaterEqual(record["audio_packets"], 50 * 11, record)
             self.assertGreaterEqual(record["video_packets"], 50 * 9, record)
+
+    def test_installed_softphone_follows_an_injected_trace(self):
+        self.install_sdk()
+        self.run_command("cmake", "-S", "softphone", "-B", "build", "-G", "Ninja")
+        self.run_command("cmake", "--build", "build")
+        self.run_command("ffmpeg", "-nostdin", "-loglevel", "error", "-f", "lavfi", "-i", "sine=r=48000:d=1", "in.wav",
+                         "-f", "lavfi", "-i", "testsrc2=s=320x180:r=30:d=2,noise=alls=8:allf=t", "in.yuv")
+        self.start_cluster_and_admit_call()
+        # An uplink of 300 kbit/s, which is less than the admitted audio and video0.
+        (self.directory / "uplink.trace").write_text("40\n")
+        event = 'events = [{ at_s = 0, action = "set_access", region = "a", trace = "uplink.trace", ' \
+                'reverse_trace = "downlink.trace" }]'
+        (self.directory / "downlink.trace").write_text("1\n")
+        self.run_command(WOVENLINE, "inject", "--state-dir", "state", "-", input=event.encode())
+        phones = [self.start_process(
+            "build/softphone", "--ticket-file", f"p{index + 1}.ticket", "--bind", ip, "--video-kbit-s", "300",
+            "--audio-kbit-s", "64", "--audio-input", "in.wav", "--video-input", "in.yuv", "--width", "320",
+            "--height", "180", "--audio-output", f"{index}.wav", "--video-output", f"{index}.y4m", "--warmup-s", "2",
+            "--duration-s", str(MEDIA_SECONDS), stdout=subprocess.PIPE) for index, ip in enumerate(self.caller_ips)]
+        wide, narrow = map(read_figures, phones)
+        self.assertLess(max(wide["concealed_percent"], narrow["concealed_percent"]), 10, (wide, narrow))
+        self.assertLess(narrow["video_kbit_s"], 220, narrow)
+        self.assertGreater(wide["video_kbit_s"], narrow["video_kbit_s"], (wide, narrow))
+        with wave.open(str(self.directory / "0.wav")) as audio:
+            self.assertEqual(audio.getnframes(), 48000 * (2 + MEDIA_SECONDS))
+            self.assertGreater(max(memoryview(audio.readframes(audio.getnframes())).cast("h")), 2000)
+        self.assertTrue((self.directory / "0.y4m").read_bytes().startswith(b"YUV4MPEG2 W320 H180 "))
 
     def test_python_caller_hears_a_static_c_echo(self):
         self.install_sdk()

@@ -1,1 +1,2 @@
 wovenline_add_python_tests(WorkloadsTest workloads_test.py)
+wovenline_add_python_tests(RatedLoadTest rated_load_test.py)

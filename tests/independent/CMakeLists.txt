@@ -5,6 +5,7 @@ target_link_libraries(recording_client PRIVATE wovenline_shared)
 # The same client, compiled against the unchanged header of release 0.1.0 and linked with the current library.
 add_executable(released_recording_client recording_client.cc)
 target_include_directories(released_recording_client BEFORE PRIVATE released_include)
+target_compile_definitions(released_recording_client PRIVATE USES_RELEASED_HEADER)
 target_link_libraries(released_recording_client PRIVATE wovenline_shared)
 
 add_custom_target(independent_programs DEPENDS delay_line recording_client released_recording_client)

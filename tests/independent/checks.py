@@ -5,6 +5,7 @@ import itertools
 from record import AUDIO, DEADLINE_US, LAYER_COUNT, SECOND_US, UNDECIDED
 
 MIN_AUDIO_PERCENT = 98
+MESSAGE_DELIVERED, MESSAGE_NOT_DELIVERED, MESSAGE_UNKNOWN = range(3)
 
 # breaches is a list of descriptions, and is empty if the check passes.
 Result = collections.namedtuple("Result", "measurement breaches")
@@ -145,7 +146,7 @@ def check_tcp_progress(_, rates_kbit_s):
 
 def check_starvation_is_reported(record):
     """Both callers must be degraded or unreachable between a bad window's start and 1 s after its end."""
-    windows = split_into_windows(select_flows(record, WHOLE_RUN))
+    windows = split_into_windows(flow for flow in select_flows(record, WHOLE_RUN) if not flow.sender.uses_turn)
     bad_windows = [window for window in windows if compute_on_time_percent([window]) < MIN_AUDIO_PERCENT]
     breaches = [
         f"{role} {caller} at {record.format_time(window.start_us)}, {compute_on_time_percent([window]):.1f}% on time"
@@ -171,12 +172,54 @@ def check_false_alarms(record):
 def check_statistics(record):
     """The counts of the SDK and of the quality records must equal the deliveries."""
     breaches = []
-    for caller in record.callers.values():
+    for caller in record.list_sdk_callers():
         counts = {"SDK": caller.statistics[-1].delivered_audio_count,
                   "quality record": record.reported_audio_counts.get(caller.id, caller.received_audio_count)}
         breaches += [f"{source} of {caller}: {count}, received {caller.received_audio_count}"
                      for source, count in counts.items() if count != caller.received_audio_count]
     return Result(f"{len(record.callers)} callers, {len(record.reported_audio_counts)} quality records", breaches)
+
+
+def list_message_breaches(sender, receiver):
+    sends, results, receptions = ([event for event in caller.message_events if event.kind == kind]
+                                  for caller, kind in ((sender, "sent"), (sender, "result"), (receiver, "received")))
+    # The key of a message is its sender's instance and its ID.
+    keys = {event.value: (event.instance_number, event.message_id) for event in sends}
+    received_keys, last_ids = set(), {}
+    for event in receptions:
+        if (key := keys.get(event.value)) is None or key in received_keys:
+            yield f"{key} is a duplicate" if key else "a message is corrupted"
+            continue
+        received_keys.add(key)
+        instances = key[0], event.instance_number
+        if last_ids.get(instances, key[1] - 1) != key[1] - 1:
+            yield f"{key} follows the ID {last_ids[instances]}"
+        last_ids[instances] = key[1]
+    has_restart = any(event.instance_number > 1 for event in sender.message_events + receiver.message_events)
+    result_counts = collections.Counter()
+    for event in results:
+        key = event.instance_number, event.message_id
+        result_counts[event.instance_number] += 1
+        if event.message_id != result_counts[event.instance_number]:
+            yield f"the result of {key} is out of order"
+        if event.value == (MESSAGE_NOT_DELIVERED if key in received_keys else MESSAGE_DELIVERED):
+            yield f"the outcome {event.value} of {key} is false"
+        elif event.value != MESSAGE_DELIVERED and not has_restart:
+            yield f"{key} has the outcome {event.value} without a restart"
+    if sends and result_counts[sends[-1].instance_number] < sends[-1].message_id:
+        yield f"{keys[sends[-1].value]} has no result"
+
+
+def check_messages(record):
+    """Messages arrive once, in order and without a gap between two instances, and each has a true result."""
+    callers = record.callers.values()
+    counts = collections.Counter(event.value for caller in callers for event in caller.message_events
+                                 if event.kind == "result")
+    breaches = [f"from {caller}: {text}"
+                for caller in callers for text in list_message_breaches(caller, record.get_peer(caller))]
+    breaches += ["no message was delivered"] * (counts[MESSAGE_DELIVERED] == 0)
+    return Result(f"{counts[MESSAGE_DELIVERED]} delivered, {counts[MESSAGE_NOT_DELIVERED]} not delivered,"
+                  f" {counts[MESSAGE_UNKNOWN]} unknown", breaches)
 
 
 def check_ledger(record):
@@ -197,6 +240,23 @@ def check_ledger(record):
             breaches.append(f"{method} {call_id} gave {status} at {record.format_time(time_us)}")
     undecided_count = sum(request.status == UNDECIDED for request in record.requests)
     return Result(f"{len(exists)} calls, {len(record.requests)} requests, {undecided_count} undecided", breaches)
+
+
+def check_events(record, span):
+    """The stream has no gap, each deletion of span, and each degradation of span that lasts for 2 s."""
+    times = range(record.convert_to_us(span.from_s), record.convert_to_us(span.until_s))
+    deletions = [request for request in record.requests if request.status == 204 and request.time_us in times]
+    breaches = [f"{request.call_id}, deleted at {record.format_time(request.time_us)}"
+                for request in deletions if request.call_id not in record.ended_call_ids]
+    degradations = [(caller, first.time_us) for caller in record.callers.values()
+                    for previous, first, last in zip(caller.statuses, caller.statuses[1:], caller.statuses[2:])
+                    if (previous.name, first.name) == ("connected", "degraded") and first.time_us in times
+                    and min(first.time_us - previous.time_us, last.time_us - first.time_us) >= 2 * SECOND_US]
+    breaches += [f"{caller}, degraded at {record.format_time(start_us)}" for caller, start_us in degradations
+                 if not any(abs(time_us - start_us) < 2 * SECOND_US
+                            for time_us in record.degradation_times[f"media-{caller.id // 2}", f"p{caller.id % 2}"])]
+    return Result(f"{len(deletions)} deletions, {len(degradations)} degradations",
+                  ["a page has a gap"] * record.event_gap_count + breaches)
 
 
 def check_no_refusal(record):
@@ -229,8 +289,9 @@ def check_node_health(record):
 
 def check_client_timing(record):
     """A failure means that the machine was too slow for the run to be valid."""
-    delayed_count = sum(caller.statistics[-1].delayed_send_count for caller in record.callers.values())
-    percent = 100 * delayed_count / sum(len(caller.streams[AUDIO].send_times) for caller in record.callers.values())
+    callers = record.list_sdk_callers()
+    delayed_count = sum(caller.statistics[-1].delayed_send_count for caller in callers)
+    percent = 100 * delayed_count / sum(len(caller.streams[AUDIO].send_times) for caller in callers)
     return Result(f"{percent:.2f}% of audio offered over 10 ms late", ["over 1%: invalid run"] * (percent > 1))
 
 

@@ -3,7 +3,7 @@ import unittest
 
 import checks
 from checks import Span
-from record import LAYER_COUNT, ROUTE_FORMAT, SECOND_US, Caller, Record, Request, Statistics, Status
+from record import LAYER_COUNT, ROUTE_FORMAT, SECOND_US, Caller, MessageEvent, Record, Request, Statistics, Status
 
 PACKET_INTERVAL_US = 20_000
 PACKET_COUNT = 600
@@ -34,6 +34,22 @@ def make_record(lost_sequences=(), lost_layer=0, extra_reception=None, requests=
     return record
 
 
+def make_message_record(received_ids=(1, 2, 3), results=((1, 0), (2, 0), (3, 0)), receiver_instance=1):
+    """Caller 0 sends three messages, whose digests equal their IDs. results has pairs of an ID and an outcome."""
+    record = Record(callers={caller_id: Caller(caller_id, "main") for caller_id in range(2)})
+    record.callers[0].message_events = [*(MessageEvent("sent", 1, number, number) for number in (1, 2, 3)),
+                                        *(MessageEvent("result", 1, *result) for result in results)]
+    record.callers[1].message_events = [MessageEvent("received", receiver_instance, 0, digest)
+                                        for digest in received_ids]
+    return record
+
+
+# The arguments of make_message_record for each kind of breach.
+MESSAGE_FAULTS = [
+    *(dict(received_ids=ids) for ids in ((1, 3, 2), (1, 2, 3, 3), (1, 2, 3, 4), (1, 2))),
+    *(dict(results=results) for results in (((1, 0), (3, 0), (2, 0)), ((1, 0), (2, 0)), ((1, 0), (2, 0), (3, 2)))),
+    dict(results=((1, 0), (2, 0), (3, 1)), receiver_instance=2),
+    dict(received_ids=(1, 3), results=((1, 0), (2, 2), (3, 0)), receiver_instance=2)]
 DEGRADED = [(3, "degraded"), (8, "connected")]
 # Each case has a check, its further arguments, and make_record's arguments for a record that passes and one that fails.
 RECORD_CASES = [
@@ -85,6 +101,16 @@ class ChecksTest(unittest.TestCase):
         yield checks.check_no_delivery, (without_deliveries, SPAN), (record, SPAN)
         yield checks.check_node_health, (record,), (Record(unexpected_exits=["a-0"]),)
         yield checks.check_node_health, (record,), (Record(final_problems=["a-0 is down"]),)
+        statuses = {0: [(0, "connected"), *DEGRADED]}
+        complete, *incomplete = (make_record(requests=[("DELETE", 204)], statuses=statuses) for _ in range(3))
+        complete.ended_call_ids = incomplete[0].ended_call_ids = {"media-0"}
+        complete.degradation_times = incomplete[1].degradation_times = {("media-0", "p0"): [3 * SECOND_US]}
+        for failing in *incomplete, Record(event_gap_count=1):
+            yield checks.check_events, (complete, SPAN), (failing, SPAN)
+        after_restart = make_message_record((1,), ((1, 0), (2, 2), (3, 1)), receiver_instance=2)
+        for fault in MESSAGE_FAULTS:
+            for passing in make_message_record(), after_restart:
+                yield checks.check_messages, (passing,), (make_message_record(**fault),)
         yield checks.check_queue_drops, (record, 90, 10), (record, 89, 11)
         yield checks.check_tcp_progress, (record, [5, 900]), (record, [0, 900])
         yield checks.check_admission_limit, (record, 400, 400), (record, 402, 400)

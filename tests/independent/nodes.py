@@ -24,6 +24,11 @@ class Node:
         line = 'wall_clock_offset_file = "clock_offset"' if self.role == "relay" else 'data_directory = "data"'
         self.config_file.write_text(f"{line}\n{text}")
 
+    def set_option(self, key, value):
+        """A value of None removes the key."""
+        text = re.sub(rf"(?m)^{key} = .*\n", "", self.config_file.read_text())
+        self.config_file.write_text(text if value is None else f"{key} = {value}\n{text}")
+
     def start_process(self):
         with self.namespace.enter_namespace(), open(self.directory / "log", "a") as log:
             self.process = subprocess.Popen([self.program, self.role, "--config", self.config_file], stdout=log,

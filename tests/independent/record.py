@@ -20,6 +20,8 @@ Request = collections.namedtuple("Request", "time_us call_id method status")
 Status = collections.namedtuple("Status", "time_us name reason")
 Statistics = collections.namedtuple(
     "Statistics", "time_us delivered_audio_count failover_count uses_tls delayed_send_count clock_uncertainty_us")
+# kind is "sent" or "received", with the digest as value, or "result", with the wovenline_message_outcome.
+MessageEvent = collections.namedtuple("MessageEvent", "kind instance_number message_id value")
 
 
 def read_time_us():
@@ -42,10 +44,10 @@ class Stream:
 class Caller:
     """The callers 2N and 2N + 1 are the participants of the call N."""
 
-    def __init__(self, caller_id, group):
-        self.id, self.group = caller_id, group
+    def __init__(self, caller_id, group, uses_turn=False):
+        self.id, self.group, self.uses_turn = caller_id, group, uses_turn
         self.streams = [Stream() for _ in range(LAYER_COUNT)]
-        self.statuses, self.statistics = [], []
+        self.statuses, self.statistics, self.message_events = [], [], []
         self.received_audio_count = 0
 
     def __str__(self):
@@ -62,8 +64,16 @@ class Record:
     routes: set = dataclasses.field(default_factory=set)
     # The on-time audio packets of each caller, according to the control API.
     reported_audio_counts: dict = dataclasses.field(default_factory=dict)
+    # From the event stream. The times are by call ID and participant.
+    ended_call_ids: set = dataclasses.field(default_factory=set)
+    degradation_times: dict = dataclasses.field(default_factory=lambda: collections.defaultdict(list))
+    event_gap_count: int = 0
     unexpected_exits: list = dataclasses.field(default_factory=list)
     final_problems: list = dataclasses.field(default_factory=list)
+
+    def list_sdk_callers(self):
+        """Only these have statuses, statistics and routes."""
+        return [caller for caller in self.callers.values() if not caller.uses_turn]
 
     def get_peer(self, caller):
         return self.callers[caller.id ^ 1]
@@ -85,7 +95,8 @@ class Record:
         """Matches each delivery with its send, which must have been added."""
         routes = set()
         for sender_id, layer, sequence, digest, time_us, receiver_id, route in rows:
-            routes.add(route)
+            if not self.callers[receiver_id].uses_turn:
+                routes.add(route)
             self.callers[receiver_id].received_audio_count += layer == AUDIO
             stream = self.callers[sender_id].streams[layer] if sender_id in self.callers else Stream()
             if sequence >= len(stream.digests) or stream.digests[sequence] != digest:
@@ -112,5 +123,7 @@ class Record:
             for kind, caller_id, *values in map(json.loads, path.read_text().splitlines()):
                 if kind == "status":
                     self.callers[caller_id].statuses.append(Status(*values))
+                elif kind == "message":
+                    self.callers[caller_id].message_events.append(MessageEvent(*values))
                 else:
                     self.callers[caller_id].statistics.append(Statistics(*values))

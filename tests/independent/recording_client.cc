@@ -4,6 +4,9 @@
 //   open CALLER_ID BIND_IP VIDEO0_KBIT_S VIDEO1_KBIT_S VIDEO2_KBIT_S TICKET
 //   restart   (all callers close their calls, and open them again with the same ticket)
 //   stop      (all callers stop sending)
+// With the current header, also:
+//   messages 0|1                (all callers stop or start sending data messages)
+//   network CALLER_ID BIND_IP   (that caller, if it is here, adds a metered network)
 // At the end of standard input it closes the calls and exits.
 #include <poll.h>
 #include <unistd.h>
@@ -125,8 +128,33 @@ class Caller {
     }
   }
 
+#ifndef USES_RELEASED_HEADER
+  void add_network(int caller_id, const std::string& bind_ip) {
+    uint32_t network_id = 0;
+    require_success(caller_id != id_ || wovenline_add_network(call_, bind_ip.c_str(), 1, &network_id) == WOVENLINE_OK,
+                    "wovenline_add_network");
+  }
+
+  void send_due_message() {
+    // The messages then fit the least rate of docs/sdk.md.
+    constexpr int64_t kMaxMessageIntervalUs = 1'500'000;
+    if (read_time_us() < message_time_us_) return;
+    message_time_us_ = read_time_us() + random_() % kMaxMessageIntervalUs;
+    // One in 20 takes up to five packets.
+    std::vector<uint64_t> words(1 + random_() % (random_() % 20 == 0 ? 250 : 20));
+    std::generate(words.begin(), words.end(), std::ref(random_));
+    const auto* data = reinterpret_cast<const uint8_t*>(words.data());
+    const size_t size = words.size() * sizeof(uint64_t);
+    uint64_t message_id = 0;
+    const wovenline_result result = wovenline_send_message(call_, data, size, &message_id);
+    require_success(result >= 0, "wovenline_send_message");
+    if (result == WOVENLINE_OK) record_message("sent", message_id, compute_digest(data, size));
+  }
+#endif
+
  private:
   void open_call() {
+    ++instance_number_;
     Guarded<wovenline_options> options;
     options.value.ticket = ticket_.c_str();
     options.value.bind_ip = bind_ip_.c_str();
@@ -138,6 +166,14 @@ class Caller {
     options.value.on_event = [](void* self, const wovenline_event* event) {
       if (event->type == WOVENLINE_EVENT_STATUS) static_cast<Caller*>(self)->record_status(event->state);
     };
+#ifndef USES_RELEASED_HEADER
+    options.value.on_message = [](void* self, const uint8_t* data, size_t size) {
+      static_cast<Caller*>(self)->record_message("received", 0, compute_digest(data, size));
+    };
+    options.value.on_message_result = [](void* self, uint64_t message_id, wovenline_message_outcome outcome) {
+      static_cast<Caller*>(self)->record_message("result", message_id, outcome);
+    };
+#endif
     if (id_ % 3 == 0) {
       options.value.read_clock_us = [](void* self) { return static_cast<Caller*>(self)->read_drifting_clock_us(); };
     }
@@ -205,6 +241,11 @@ class Caller {
                  wovenline_get_status_name(state.status), wovenline_get_reason_name(state.reason));
   }
 
+  void record_message(const char* kind, uint64_t message_id, uint64_t value) const {
+    std::fprintf(files_.events, "[\"message\", %d, \"%s\", %d, %" PRIu64 ", %" PRIu64 "]\n", id_, kind,
+                 instance_number_, message_id, value);
+  }
+
   void record_statistics(const Guarded<wovenline_statistics>& statistics) const {
     require_success(statistics.guard[0] == statistics.kPattern, "The check of the guard after wovenline_statistics");
     const wovenline_statistics& value = statistics.value;
@@ -226,6 +267,8 @@ class Caller {
   int64_t audio_time_us_ = 0;
   int64_t video_time_us_ = 0;
   int64_t statistics_time_us_ = 0;
+  [[maybe_unused]] int64_t message_time_us_ = 0;
+  int instance_number_ = 0;
   unsigned frame_index_ = 0;
   int delayed_send_count_ = 0;
 };
@@ -251,6 +294,7 @@ int main(int argc, char** argv) {
   std::list<Caller> callers;
   std::vector<pollfd> inputs{{STDIN_FILENO, POLLIN}};
   bool is_sending = true;
+  [[maybe_unused]] bool sends_messages = false;
   while (true) {
     // One pass per millisecond costs much less CPU than one wake-up per datagram.
     usleep(1000);
@@ -264,7 +308,19 @@ int main(int argc, char** argv) {
       if (command == "open") inputs.push_back({callers.emplace_back(arguments, files).get_fd(), POLLIN});
       if (command == "restart") std::ranges::for_each(callers, &Caller::restart_call);
       if (command == "stop") is_sending = false;
+#ifndef USES_RELEASED_HEADER
+      if (command == "messages") arguments >> sends_messages;
+      if (command == "network") {
+        int caller_id = 0;
+        std::string bind_ip;
+        arguments >> caller_id >> bind_ip;
+        for (Caller& caller : callers) caller.add_network(caller_id, bind_ip);
+      }
+#endif
     }
+#ifndef USES_RELEASED_HEADER
+    if (sends_messages) std::ranges::for_each(callers, &Caller::send_due_message);
+#endif
     size_t index = 0;
     for (Caller& caller : callers) caller.run_due_work(inputs[++index].revents != 0, is_sending);
   }

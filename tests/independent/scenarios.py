@@ -7,8 +7,9 @@ import random
 import signal
 import subprocess
 
-from checks import (Span, check_admission_limit, check_admission_progress, check_audio, check_failovers, check_gaps,
-                    check_layer_order, check_no_delivery, check_transport, check_video, check_whole_calls)
+from checks import (Span, check_admission_limit, check_admission_progress, check_audio, check_events, check_failovers,
+                    check_gaps, check_layer_order, check_messages, check_no_delivery, check_transport, check_video,
+                    check_whole_calls)
 from nodes import Node
 from testbed import Group
 
@@ -19,6 +20,12 @@ TRIANGLE_CALLS = [group for pair in TRIANGLE
                   for group in (Group(f"{pair}_voice", pair, 55), Group(f"{pair}_video", pair, 15, VIDEO_KBIT_S))]
 # 200 calls on one link: 15.2 Mbit/s of audio and about 35 Mbit/s of video.
 PAIR_CALLS = [Group("ab_voice", "ab", 160), Group("ab_video", "ab", 40, VIDEO_KBIT_S)]
+# 200 calls, with each kind of client.
+MIXED_CALLS = [
+    Group("sdk_voice", "ab", 60), Group("sdk_video", "ab", 15, VIDEO_KBIT_S), Group("sdk_other", "cb", 53),
+    *(Group(f"sdk_{name}", "ab", 20, uses_current_header=True) for name in ("two_networks", "tls", "restarting")),
+    Group("turn_udp", "ab", 6, turn_transports=("udp", "udp")),
+    Group("turn_tcp", "ab", 6, turn_transports=("tcp", "udp"))]
 
 
 def crash_nodes(testbed, nodes, at_s, until_s, while_down=lambda: None):
@@ -443,6 +450,86 @@ def play_hop_limit(testbed):
     testbed.wait_until(15)
     testbed.network.set_drop_rules("shortcuts", [])
     expect_recovery(testbed, 15.5)
+
+
+def start_mixed_mesh(testbed, relay_options, control_options):
+    def prepare_nodes():
+        testbed.set_udp_blocks("sdk_tls")
+        for node in testbed.nodes.values():
+            for key, value in (relay_options if node.role == "relay" else control_options).items():
+                node.set_option(key, value)
+
+    testbed.start_mesh(TRIANGLE, MIXED_CALLS, prepare_nodes=prepare_nodes)
+    testbed.add_second_networks("sdk_two_networks")
+    testbed.set_messages(True)
+    testbed.add_check(check_messages)
+
+
+def expect_mixed_recovery(testbed, fault_end_s):
+    testbed.set_messages(False)
+    for group in MIXED_CALLS:
+        testbed.add_check(check_gaps, Span(0, fault_end_s + 13, group.name))
+    expect_recovery(testbed, fault_end_s)
+
+
+def play_mixed_clients(testbed):
+    """Each kind of client on relays with 8 workers, under each kind of fault."""
+    start_mixed_mesh(testbed, {"workers": 8}, {})
+    testbed.set_link("ab", loss_percent=5, jitter_ms=5, damage_percent=1)
+    testbed.wait_until(3)
+    testbed.set_first_network_cuts("sdk_two_networks")
+    leader = testbed.list_controls_leader_first()[0]
+    crash_nodes(testbed, [testbed.nodes["a-0"], leader], 6, 9, leader.erase_disk)
+    testbed.set_first_network_cuts()
+    testbed.restart_callers("sdk_restarting", 0)
+    pause_processes(testbed, testbed.select_nodes("a-1"), 15, 18)
+    cut_links(testbed, ["ab"], 22, 25)
+    testbed.restart_callers("sdk_restarting", 1)
+    cut_links(testbed, [("b-0", name) for name in "abc"], 29, 32)
+    testbed.wait_until(37)
+    testbed.nodes["b-1"].drain_process()
+    testbed.nodes["b-1"].start_process()
+    crash_nodes(testbed, testbed.select_nodes("a-1", "control-"), 50, 54,
+                lambda: testbed.set_first_network_cuts("sdk_two_networks"))
+    testbed.set_first_network_cuts()
+    testbed.set_link("ab")
+    expect_mixed_recovery(testbed, 54)
+
+
+def play_relay_expiry(testbed):
+    """A dead and an isolated relay expire, and return. Then the other relays of their regions crash."""
+    start_mixed_mesh(testbed, {"workers": 2, "id": None}, {"admission.idle_timeout_s": 10})
+    testbed.nodes["a-0"].kill_process()
+    testbed.set_cuts(*(("b-0", name) for name in "abc"))
+    testbed.wait_for_membership(["a-0", "b-0"], False)
+    testbed.set_cuts()
+    testbed.nodes["a-0"].start_process()
+    testbed.wait_for_membership(["a-0", "b-0"], True)
+    start_s = testbed.get_time_s() + 10
+    crash_nodes(testbed, testbed.select_nodes("a-1", "b-1"), start_s, start_s + 3)
+    expect_mixed_recovery(testbed, start_s + 3)
+
+
+def play_event_stream(testbed):
+    """Two control nodes fail in turn, and during each fault the only link degrades all calls."""
+    testbed.start_mesh({"ab": 30}, [Group("voice", "ab", 200)])
+    testbed.run_in_background(testbed.backend.follow_events, testbed.record, testbed.stop_event)
+    first, second, _ = testbed.controls
+    second.save_disk()
+
+    def interrupt_media(at_s):
+        for time_s, matches in (at_s, ['iifname "tun*" ip protocol udp']), (at_s + 0.6, []):
+            testbed.wait_until(time_s)
+            testbed.network.set_drop_rules("media", matches)
+
+    for at_s in 4.5, 21, 38, 61:
+        testbed.run_in_background(interrupt_media, at_s)
+    crash_nodes(testbed, [first], 5, 10, first.erase_disk)
+    pause_processes(testbed, [second], 20, 30)
+    cut_links(testbed, [(first.name, name) for name in "ab"], 37, 52)
+    crash_nodes(testbed, [second], 60, 65, second.restore_old_disk)
+    testbed.wait_until(90)
+    testbed.add_check(check_events, Span(1, 70))
 
 
 def play_negative_control(testbed):

@@ -4,10 +4,12 @@ import dataclasses
 import json
 import math
 import subprocess
+import sys
 import threading
 import time
 
 import checks
+import turn_callers
 from backend import Backend
 from network import Network, TcpTransfer
 from nodes import deploy_nodes
@@ -17,6 +19,7 @@ WARMUP_S = 6
 CALLERS_PER_PROCESS = 50
 CHURN_THREAD_COUNT = 4
 HEALTH_TIMEOUT_S = 40
+MEMBERSHIP_TIMEOUT_S = 150
 # The first participant of each call runs the first program, and the second the other.
 CLIENT_PROGRAMS = "recording_client", "released_recording_client"
 
@@ -30,6 +33,8 @@ class Group:
     video_kbit_s: tuple = ()
     access_delay_ms: int = 0  # If not 0, each call's first participant has a link of its own.
     starts_late: bool = False
+    uses_current_header: bool = False  # For the second participant too.
+    turn_transports: tuple = ()  # "udp" or "tcp" for each participant, which then uses TURN and not the SDK.
 
 
 class Testbed:
@@ -93,7 +98,13 @@ class Testbed:
         if group.access_delay_ms:
             self.access_links[group.name] = [self.network.add_access_link(regions[0], ip, group.access_delay_ms)
                                              for ip in self.list_first_caller_ips(group.name)]
-        for side, (region, program) in enumerate(zip(regions, CLIENT_PROGRAMS)):
+        if group.turn_transports:
+            self.clients[group.name, 0] = [subprocess.Popen(
+                [sys.executable, "-B", turn_callers.__file__, self.output_directory / group.name],
+                stdin=subprocess.PIPE, bufsize=0, pass_fds=[region.callers.fd for region in regions])]
+            return
+        for side, region in enumerate(regions):
+            program = CLIENT_PROGRAMS[0 if group.uses_current_header else side]
             prefixes = [self.output_directory / f"{group.name}-{side}-{index}"
                         for index in range(math.ceil(group.call_count / CALLERS_PER_PROCESS))]
             with region.callers.enter_namespace():
@@ -105,7 +116,23 @@ class Testbed:
         region = self.network.regions[self.groups[group_name].regions[0]]
         return [region.get_caller_ip(2 * index) for index in self.call_indices[group_name]]
 
+    def start_turn_call(self, group, call_index):
+        participants = []
+        for side, servers in enumerate(self.backend.admit_call(f"media-{call_index}", group.regions, transport="turn")):
+            caller_id, region = 2 * call_index + side, self.network.regions[group.regions[side]]
+            self.record.callers[caller_id] = Caller(caller_id, group.name, uses_turn=True)
+            participants.append([caller_id, region.callers.fd, region.get_caller_ip(caller_id),
+                                 group.turn_transports[side], servers])
+        if participants:
+            self.send_command(group.name, 0, json.dumps(participants))
+
+    def send_command(self, group_name, side, command):
+        for client in self.clients[group_name, side]:
+            client.stdin.write(f"{command}\n".encode())
+
     def start_call(self, group, call_index):
+        if group.turn_transports:
+            return self.start_turn_call(group, call_index)
         rates = " ".join(map(str, (*group.video_kbit_s, 0, 0, 0)[:3]))
         tickets = self.backend.admit_call(f"media-{call_index}", group.regions, group.video_kbit_s)
         for side, ticket in enumerate(tickets):
@@ -166,6 +193,34 @@ class Testbed:
             f"ip protocol udp ip {field} {{ {', '.join(self.list_first_caller_ips(name))} }}"
             for name in group_names for field in ("saddr", "daddr")])
 
+    def add_second_networks(self, group_name):
+        """Gives each first participant a metered network."""
+        region = self.network.regions[self.groups[group_name].regions[0]]
+        for index in self.call_indices[group_name]:
+            self.send_command(group_name, 0, f"network {2 * index} {region.get_caller_ip(2 * index + 20_000)}")
+
+    def set_first_network_cuts(self, *group_names):
+        """Cuts the first network of the first participants of exactly these groups."""
+        self.network.set_drop_rules("network_cuts", [
+            f"ip {field} {{ {', '.join(self.list_first_caller_ips(name))} }}"
+            for name in group_names for field in ("saddr", "daddr")])
+
+    def set_messages(self, is_enabled):
+        """Applies to the groups with uses_current_header."""
+        for name, side in self.clients:
+            if self.groups[name].uses_current_header:
+                self.send_command(name, side, f"messages {int(is_enabled)}")
+
+    def wait_for_membership(self, relay_names, expects_member):
+        deadline = time.monotonic() + MEMBERSHIP_TIMEOUT_S
+        while time.monotonic() < deadline:
+            status, reply = self.backend.send_request(self.controls[0].ip, "GET", "/v1/mesh")
+            members = {relay["name"] for relay in reply["relays"]} if status == 200 else None
+            if members and all((name in members) == expects_member for name in relay_names):
+                return
+            time.sleep(0.5)
+        raise TimeoutError(f"{relay_names} did not {'return' if expects_member else 'expire'}; the mesh has {members}")
+
     def rebind_callers(self, group_name):
         """Gives the first participants new addresses, as a NAT does, and drops what is sent to the old ones."""
         region = self.network.regions[self.groups[group_name].regions[0]]
@@ -183,8 +238,7 @@ class Testbed:
         self.restarted_caller_ids.update(caller_ids)
         region.access_router.set_drop_rules("restart", [f"ip saddr {region.get_caller_ip(caller_id)}"
                                                         for caller_id in caller_ids])
-        for client in self.clients[group_name, side]:
-            client.stdin.write(b"restart\n")
+        self.send_command(group_name, side, "restart")
         time.sleep(0.1)
         region.access_router.set_drop_rules("restart", [])
 
@@ -208,7 +262,11 @@ class Testbed:
         self.expectations.append((check, arguments))
 
     def fetch_quality_record(self, call_index):
-        status, reply = self.backend.send_request(self.controls[0].ip, "GET", f"/v1/calls/media-{call_index}/quality")
+        # The first request to a node can fail on a connection that has been idle since the start.
+        for control in self.controls * 2:
+            status, reply = self.backend.send_request(control.ip, "GET", f"/v1/calls/media-{call_index}/quality")
+            if status != checks.UNDECIDED:
+                break
         for side, participant in enumerate(reply["participants"] if status == 200 else []):
             # A restarted caller reports only on the time since then.
             if (quality := participant["quality"]) and 2 * call_index + side not in self.restarted_caller_ids:

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "link/rate/access_policy.h"
-#include "link/rate/region_pair_controller.h"
-#include "link/rate/trunk_policy.h"
+#include "link/rate/access/access_policy.h"
+#include "link/rate/trunk/region_pair_controller.h"
+#include "link/rate/trunk/trunk_policy.h"
 
 namespace wovenline {
 

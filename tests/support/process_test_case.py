@@ -94,6 +94,7 @@ class ProcessTestCase(unittest.TestCase):
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.program = BUILD_DIRECTORY / "wovenline"
+        self.gateways = []
 
     def get_private_ip(self, index):
         """Returns one of 16 loopback addresses that belong to this process and to no lab cluster."""
@@ -117,8 +118,9 @@ class ProcessTestCase(unittest.TestCase):
         self.addCleanup(process.kill)
         return process
 
-    def admit_call(self, url, token, call_id, tls_context=None):
-        body = {"participants": [{"id": f"p{region}", "region": region, "video_kbit_s": []} for region in "ab"]}
+    def admit_call(self, url, token, call_id, tls_context=None, **fields):
+        body = {"participants": [{"id": f"p{region}", "region": region, "video_kbit_s": [], **fields}
+                                 for region in "ab"]}
 
         def try_admission():
             try:
@@ -133,8 +135,14 @@ class ProcessTestCase(unittest.TestCase):
             ticket_file = self.directory / f"{port}-{index}.ticket"
             ticket_file.touch(0o600)
             ticket_file.write_text(call["participants"][index]["ticket"])
-            self.start_process(self.program, "gateway", "--ticket-file", ticket_file, "--bind", bind_ips[index], flag,
-                               "audio={}:{}".format(*addresses[index]))
+            self.gateways.append(self.start_process(self.program, "gateway", "--ticket-file", ticket_file, "--bind",
+                                                    bind_ips[index], flag, "audio={}:{}".format(*addresses[index])))
         stream = AudioStream(*addresses)
         self.addCleanup(stream.close)
         return stream
+
+    def assert_no_loss_since(self, stream, first_number):
+        last_number = stream.wait_for_audio(0)
+        stream.wait_for_audio()
+        self.assertEqual(sorted(number for number in stream.received_numbers if first_number <= number <= last_number),
+                         list(range(first_number, last_number + 1)))
