@@ -126,3 +126,57 @@ processes, 3 nodes, 100,000 calls, 5 s of burst, three alternating runs. The loa
 | jemalloc 5.3, preloaded | 51, 51, 50 |
 
 jemalloc is not linked: the relays are the same program, and neither their speed nor the nodes' memory was measured with it.
+
+## After 0.2.1
+
+0.2.1 reached 34,000 to 36,000 admissions a second, and a node rejoined in 10 to 18 s. Only a heavily loaded machine was at hand, so the figures here
+are CPU times, from `experiments/admission_service_cost/measure_service.cc`: the work under the service's lock, with 1.5 million calls on 320 relays.
+
+| Variant | µs per admission | Compared with |
+|---|---|---|
+| The relays' time is sampled once per report interval, even if no relay reports one | 7.4 | 9.6 for 0.2.1; one run each |
+| Also standbys by binary search, no allocation in placement, and names with their hashes | 6.56, 6.62, 6.78 | 10.10, 10.54, 10.69 for 0.2.1; three simultaneous pairs, at a higher load |
+
+The first cause was mostly one of the benchmark: its synthetic relays report no time, so each request walked all relays.
+
+| Tried, and not kept | Result |
+|---|---|
+| Prefetching the index and the entries, in reports and in replay (`prefetch.patch`) | A listing of all calls took 0.9 to 1.4 s instead of 0.5 to 0.75 s. Replay was faster in one pair of runs and slower in another. |
+| `glibc.malloc.mxfast=0` | No consistent change. |
+| Huge pages for `malloc` | 11 to 14% less per admission and 13 to 21% less per replay, one run each. glibc offers it only through the environment. |
+
+`malloc` is still a fifth of the leader's time and of a replay. An arena for the call table, on huge pages, is the next step.
+
+### Rejoin
+
+A rejoin was four steps in a row. Real processes, 3 nodes on 4 shared cores, 1.5 million calls, one run each, at different loads of the machine:
+
+| Step | Before | After |
+|---|---|---|
+| etcd copies the log | 2.8 s | 1.5 s, with no change |
+| Verification | 2.7 s | 2.2 s, with no change |
+| Load, after the verification | 11 s | 5.8 s. It now starts with the verification, and reads one page ahead. |
+| Whole rejoin | 16.7 s | 9.6 s |
+
+The unchanged steps show that part of the difference is the machine's load.
+
+The fourth step comes only with a snapshot, which these runs were too short for and every older cluster has. etcd then waits 7 s before it repeats
+its announcement (K43). The supervisor now restarts the learner once the snapshot is installed. With a small ledger, a test with four such rejoins takes
+5.6 s in all on etcd 3.4.23 and 7.3 s on 3.5.16; K43 measured 7.5 s for each. If the restart finds damaged files, the join is repeated as after any failure.
+
+With 1.5 million calls and a snapshot, the copy was complete 2.0 s after the node's start, restart included. That rejoin still took 16.4 s, and one
+without a snapshot 12.2 s, both at a load average above 100 and after longer sustained phases, whose deletions the load replays too.
+
+The goal of 5 s is not met. A replay alone takes 3.7 to 5 s of CPU time here, mostly in cache misses. Applying shards on several threads would divide that.
+
+### On an idle machine
+
+Three alternating runs of each commit on a fresh 32-core VM, real processes, `--nodes 3 --sustained_seconds 10`.
+
+| | cb43185 | 39d0c5c9 |
+|---|---|---|
+| Burst, admissions a second | 33,184, 31,602, 33,219 | 49,506, 48,299, 49,164 |
+| Rejoin, s | 11.2, 10.9, 15.5 | 8.1, 8.1, 8.1 |
+| No admission after the leader's crash, ms | 449, 437, 457 | 1,075, 431, 413 |
+
+The burst is 1 to 3% short of its goal. The one slow failover was not traced.

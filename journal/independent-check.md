@@ -373,3 +373,36 @@ The two TLS scenarios that break promise 4 were repeated on 67e4d5b, and still b
 `thin_links_over_tls`, callers at 200 kbit/s had 30, 47 and 62% of their audio, against 57 and 71% for 19daab5 on the same machine; so the change may cost
 audio there. Behind the deep queue the worst flows had 94.9, 98.9 and 99.2%, against 99.7 and 100%. Two invalid runs each gave 47 and 86% against 26 and 94%,
 and 100% twice against 95.7 and 98.8%.
+
+## After the redesigns
+
+`mixed_clients`, `relay_expiry` and `event_stream` add TURN clients without ICE, two networks, messages, 8 workers, expiry and the event stream. All runs had
+three cores of a busy machine, so only one passed `client_timing`. Gaps of the others are upper bounds.
+
+| Scenario | Calls | Packets | Result |
+|---|---|---|---|
+| `mixed_clients`, before the trunk model | 52 | 441,587 | No breach. The longest gap was 412 ms for the SDK and 454 ms for TURN; 3,470 message results were true. |
+| `relay_expiry`, likewise, and valid | 52 | 814,066 | No breach. 267 and 689 ms; 7,476 messages. |
+| `event_stream`, likewise | 200 | 1,889,351 | All 383 deletions and 1,155 degradations arrived, without a gap. |
+| `mixed_clients`, saturated | 200 | 1,378,517 | 47 late packets over TURN ([K498](bugs/K490-turn-audit.md)). One SDK packet was recorded at 404.5 ms, probably after a preemption in its callback. Gaps of up to 2.9 s, and 12 late statuses of restarting callers. |
+| Both at once on 16e7b7c2 | 52 each | 1,229,882 | 6 late packets over TURN. Gaps of up to 2.8 s at a time without a fault, at about which the other mesh restarted its nodes. |
+| `mixed_clients` on a2cad509, with all redesigns | 52 | 441,091 | No breach. 408 and 687 ms; 3,571 message results. |
+| `event_stream`, likewise | 200 | 1,889,159 | All 387 deletions and 1,241 degradations arrived, without a gap. |
+
+No run had a duplicate, corrupted or cross-call packet, or a false message result. Reading found [K497](bugs/K497-joined-messages.md) and
+[K495](bugs/K495-drain-ends-with-an-old-entry.md), and a crash of two control nodes [K499](bugs/K499-events-lost-in-a-reload.md).
+Wrong guess: five messages a second seemed a light load, but they exceed the least rate of 8 kbit/s, and the last ones had no result.
+
+### K500, open: a frozen relay and callers over TLS
+
+In `tls_failover` with 57 calls, the longest gap of the uplink after the freeze is 577 ms with spare CPU. Beside a second mesh on the same cores:
+
+| Build | Longest gap in each run, ms |
+|---|---|
+| cb43185 | 782, 832, 799, 952 |
+| 63150535 | 1,848, 1,374, 1,540 |
+| 16e7b7c2, which duplicates audio after 230 ms of silence | 1,450, 1,359, 1,818 |
+| That, and `update_path` doubts an overloaded relay over TLS after 400 ms of silence (not kept) | 1,458, 1,331; 5 and 10 flows over 1 s, against 15 to 23 |
+
+A stream is suspected after about 550 ms, and a relay that reports overload gets `kOverloadTimeoutExtension` on top, with no probes of the standbys meanwhile. Under
+heavier load, nearly every path had that report. Whether the model of CPU supply reports it more often than cb43185 did is not measured.

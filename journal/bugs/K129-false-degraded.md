@@ -28,7 +28,7 @@ accepts a flow's last 5 s as a justification too (`ReportTest.LossAfterTheLastCo
 
 ## Cost
 
-None. The monitor still errs toward `degraded` by design, from 1.8% of loss; see [call status](call-status.md).
+None. The monitor still errs toward `degraded` by design, from 1.8% of loss; see [call status](../call-status.md).
 
 ## Report of its tester
 

@@ -54,7 +54,7 @@ against 8.3%. Of 24 seeds, 9 still fail, with a mean of 4.8% over all. A burst o
 ## Test
 
 `PlacementTest.RisingLoadSaturatesARelayEarlyOnlyInABurstOfCallers`.
-tests/known_issues/scenarios/call_burst_overloads_relay_cpu.toml is expected to fail.
+`call_burst_overloads_relay_cpu` failed until [the model](../cpu-shedding-model.md).
 
 ## Report of its tester
 

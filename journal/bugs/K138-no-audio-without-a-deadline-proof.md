@@ -25,7 +25,7 @@ Only a fact that timestamps do not hold can exclude B: a caller's UTC (`read_utc
 (`max_access_asymmetry_ms`). Assuming either by default would deliver late packets wherever it is false.
 
 The same shift, applied to a whole region, covers a round trip of over 400 ms in a mesh without a precise clock. The argument does not
-cover packets that are lost only to the margins of the implemented proof; see [its cost](deadline-proof-cost.md).
+cover packets that are lost only to the margins of the implemented proof; see [its cost](../deadline-proof-cost.md).
 
 ## Test
 

@@ -5,7 +5,7 @@ Open.
 ## How it showed
 
 The model-run release measurements had a gap of 1.5 s in `herding_small`, and flows at 89.5 to 96.9% in `world_mobile`, in valid runs on
-real processes. Invalid runs and older builds had gaps of up to 48 s. See [release measurements](release-measurements.md).
+real processes. Invalid runs and older builds had gaps of up to 48 s. See [release measurements](../release-measurements.md).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Open.
 ## How it showed
 
 In a model-run simulation of `world_brownouts`, flows from a lossy region lost up to 26 packets when their receivers' region crashed. See
-[protection routes](protection-routes.md).
+[protection routes](../protection-routes.md).
 
 ## Cause
 

@@ -5,7 +5,7 @@ Partly fixed.
 ## How it showed
 
 Model-run measurements of `herding_planes` on 57 machines had 1.19% bad windows, all at the onset. See
-[several machines](several-machines.md).
+[several machines](../several-machines.md).
 
 ## Cause
 
@@ -15,7 +15,7 @@ Model-run measurements of `herding_planes` on 57 machines had 1.19% bad windows,
 No capacity of an idle detour is known. The worst flows lose 5 to 7 packets in the first 0.35 s, and move to the cheapest detour. They
 lose another 12 to 17 packets there before they move again, 1.25 s after the fault.
 
-The recovery traffic that sustains a collapse has no failing seed; see [trunk onset](trunk-onset.md). Neither it nor the queue drops of
+The recovery traffic that sustains a collapse has no failing seed; see [trunk onset](../trunk-onset.md). Neither it nor the queue drops of
 `herding_cut` were investigated.
 
 ## Fix

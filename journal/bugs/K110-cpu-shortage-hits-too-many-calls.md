@@ -5,7 +5,7 @@ Partly fixed.
 ## How it showed
 
 Model-run measurements of `cpu_overload` on real processes kept 61 to 89% of the calls whole at a load of 170%, and 28% at 300%. One of
-five runs of `cpu_faults` shed audio after a pause. See [CPU overload](cpu-overload.md).
+five runs of `cpu_faults` shed audio after a pause. See [CPU overload](../cpu-overload.md).
 
 ## Cause
 
@@ -92,7 +92,7 @@ growth of 0.1 left 13% of the calls whole at 300%, against 32% (8 seeds), and wa
 After a pause of 0.3 s of one of two siblings at 200%, all its callers move to the other, which sheds a quarter and restores them over
 12 s. The emptied relay invites few back, because wake-ups alone hold its load near 0.75 of that small quota, and invitations stop at 0.7.
 A limit of 0.78 shortened the mean longest gap from 12.4 to 9.2 s (16 seeds), and 0.85 to 7.1 s (8 seeds). Neither reaches 3 s, and both let a busy
-relay invite callers, so neither was kept. tests/known_issues/scenarios/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml is expected to fail.
+relay invite callers, so neither was kept. `pause_of_a_busy_relay_leaves_its_sibling_shedding` failed until [the model](../cpu-shedding-model.md).
 
 A worker's load stays at 0.2 to 0.5 until its quota is reached. So restores overshoot, and a cut of up to half the calls follows about
 every 3 s. Real `cpu_overload` therefore still misses its 35% in some runs. These were tried on real processes, on a busy machine, and not kept:

@@ -55,9 +55,9 @@ admission throughput was not measured.
 
 Costs: Raft traffic passes through the node, so a paused node also pauses its peer port. The ID cannot be rotated, and a panic of etcd can print it.
 
-Still open: a user who binds the port of a stopped node receives the credentials that others send to it. No design for the peer port
+Open in 0.2.1: a user who binds the port of a stopped node receives the credentials that others send to it. No design for the peer port
 prevents that, because on `listen` the backend sends its API token, which can read and delete every call. Only `[tls]` authenticates servers.
-`NodeFaultTest.ListenerOnThePortOfAStoppedNodeIsExpectedToGetATokenWithoutTls` shows it.
+See the last section.
 
 Rejected, and not built:
 
@@ -76,3 +76,42 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 ## Report of its latest tester
 
 - Upgrades, a rollback, joins, restores, partitions and 900 idle connections lost no call without `[tls]` (one run each). Endpoints were not checked for the credential.
+
+## A listener on the port of a stopped node
+
+Four credentials went to such a listener, and each needs its own answer.
+
+| Credential | Sender | Now |
+|---|---|---|
+| Peer token | Nodes and `wovenline control` commands | Sent only after the listener has answered a challenge (`node_proof.h`). |
+| Cluster ID | etcd | Still sent, but accepted only from a socket of root or of a user who runs a node (`socket_owner.h`). |
+| Relay token | Relays | Still sent. It only lets the node read a body, which must be sealed with the mesh key. |
+| API token | The backend, `wovenline status` | Still sent. No server can prevent that; docs/control.md says to use `[tls]` or a port below 1024. |
+
+The challenge costs one round trip for each new connection, and nothing with `[tls]`. It also stops the listener from answering
+forwarded requests and from reporting false disks to a restart. A proof covers the node's name or URL. Without that, the listener
+could pass the challenge to a running node, which the test does.
+
+etcd's own connections cannot be given a challenge: Go ignores `HTTP_PROXY` for loopback, and the members' URLs are in the Raft log. The earlier
+objection to checking the socket's owner was that nodes may run as different users. Each node now reports its user in its
+authenticated status, and the check is in addition to the ID, so a local tunnel admits no more than before. `sock_diag` reports user 0
+for a socket that is already closed, so only an established socket with an inode counts.
+
+Wrong guess: binding the proof to the URL alone. A node's own `url` may be unreachable for it, and its commands then dial `listen`.
+
+Rejected, and not built: signing each request. A captured request could be replayed to the node once it runs, and responses would stay forgeable.
+
+Cost: without `[tls]`, nodes of 0.2.1 answer no challenge, so all nodes are upgraded together.
+
+Tests: `NodeFaultTest.ListenerOnThePortsOfAStoppedNodeGetsNoTokenWithoutTls`, `ClusterIdGivesAnotherUserNoAccessWithoutTls`, `NodeOfAnotherUserJoinsWithoutTls`.
+
+## API and relay tokens
+
+"No server can prevent that" was true, but our own clients can. The challenge moved to `http/server_proof.h`, and commands, relays and the lab
+use it with their own tokens. The proof became a plain HMAC, so that a backend can check it in a few lines.
+
+A client cannot tell a proxy from a listener that forwards the challenge, so a node behind one needs `alias_urls`. Requiring `[tls]` would
+cover `curl` and the dashboard too, but break every released configuration without it. A relay with a wrong key now sends no report over `http`, so
+only its own log names the cause, and the node counts no rejected report.
+
+Tests: `ServerProofTest`. Before the change, its listener got both tokens.

@@ -1,0 +1,33 @@
+# Review of the tests that changed with the redesigns
+
+A model that wrote none of these changes reviewed the tests and scenarios that lost or changed lines from c5c93c5e to f1a5f1b5. The verdicts are
+model-labelled, and come from reading the diffs unless they have a figure.
+
+## Weaker
+
+| Test | What was lost | State |
+|---|---|---|
+| `CpuBudgetTest.ShedsNothingForTheExtraTraffic...` | The 500 ms of extra traffic after the stall | Restored |
+| `CpuBudgetTest.RepeatsACutOnlyAfter...` | That a cut is repeated while a queue stands | Restored as `RepeatsACutWhileALongQueueStands`, without the depth of the cut |
+| `CpuBudgetTest.StaysSaturatedWhileRestoredCallsHaveNotResumed` | Deleted with its mechanism. Restored calls keep their cost for 0.7 s, not 15 s. | Only `cpu_overload` covers the refusals now. |
+| `SevereRandomLossPassesItsSecondTest` | Any false capacity after the verdict failed it; then only the last value counted. | Restored |
+
+## As strict
+
+| Test | Reason |
+|---|---|
+| The rest of `CpuBudgetTest` | The fixture is a packet queue. The share of kept calls follows its cheaper pairs. A later cut under lasting traffic is bounded by the queue's delay, and three tests now require no loss. |
+| `KeyFrameThatIsOfferedBeforeTheFirstNotice...`, `ReopenedCallContinuesTheBurst...` | They pin a documented change: a large first frame is refused and requested again. The final counts are the same. |
+| `RecordsNoSessionIfThePrimaryConfirms`, two cases of `CallQualityTest` | The standby's counts must equal the primary's. The further omitted session is that of a peer that was heard. |
+| `FloodingStreamsCostAnotherNoDatagram` | It has the workload of the deleted queue's test. Nothing is dropped there now, so no count of drops is checked. |
+| The two other tests of severe loss | The rates and limits are the same, and the verdict is read from behaviour. |
+| `IntactDisksRestartIfTheCoordinatorCrashed...` | An expected failure became an assertion, with a negative case and a process test. |
+| TURN's tests of `degraded`; `ApiTest` | They read the same state from the events. The lines of a deleted endpoint left with it. |
+| Five promoted scenarios; `SeedDependentScenario` | Seeds and limits are unchanged. `call_burst_overloads_relay_cpu` and `pause_of_a_busy_relay...` still fail on other seeds, and are listed there. `call_burst_of_two_seconds` left that list and remains a regression test. |
+| `RateUpdateTurnsVideoOnInMidCall`, `MemoryMesh` | A new field, and a new counter. |
+| Mocks that answer the challenge, `DamagedDiskTest`, handshake tests | New signatures and moved code. |
+
+## The seed of `false_reboot_matches_a_route_change`
+
+It changed from 1 to 9001 when the scenario became a regression test. That hides nothing: seeds 1, 9001 and ten new ones from 451001 all have
+no late packet (simulated).
