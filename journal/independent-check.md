@@ -393,9 +393,9 @@ No run had a duplicate, corrupted or cross-call packet, or a false message resul
 [K495](bugs/K495-drain-ends-with-an-old-entry.md), and a crash of two control nodes [K499](bugs/K499-events-lost-in-a-reload.md).
 Wrong guess: five messages a second seemed a light load, but they exceed the least rate of 8 kbit/s, and the last ones had no result.
 
-### K500, open: a frozen relay and callers over TLS
+### K500: a frozen relay and callers over TLS
 
-In `tls_failover` with 57 calls, the longest gap of the uplink after the freeze is 577 ms with spare CPU. Beside a second mesh on the same cores:
+[K400](bugs/K400-browser-call-loses-audio-at-a-crash.md) has the cause and the fix. In `tls_failover` with 57 calls, the longest gap of the uplink after the freeze is 577 ms with spare CPU. Beside a second mesh on the same cores:
 
 | Build | Longest gap in each run, ms |
 |---|---|

@@ -11,6 +11,9 @@ constexpr double kShedUtilization = 0.95;
 constexpr double kRestoreUtilization = 0.9;
 // Leaves room for callers that are invited and do not show in the demand yet.
 constexpr double kMaxInvitingUtilization = 0.7;
+// Below this, a long queue is the result of a stall, and the worker can afford the probes and duplicates of all its
+// callers. Announcing an overload would only delay their failover if it crashed next.
+constexpr double kMinOverloadUtilization = 0.2;
 // Audio survives this queue on each of two relays. The demand may exceed the supply by what would take the queue there
 // within kQueueHorizon, which is about the time that senders need to stop.
 constexpr Duration kMaxQueueDelay = 100ms;
@@ -114,6 +117,11 @@ void CpuBudget::update_drop_limit(Instant now, Duration delay) {
   const double cores = get_max_utilization(delay) * get_estimate().supply_cores;
   drop_limit_ = demand_.find_drop_limit(estimator_.get_max_work(cores), {service_.limit, is_overloaded(now)});
   if (!service_.pairs_audio) drop_limit_ = std::max(drop_limit_, kAudioLevelCount);
+}
+
+bool CpuBudget::is_overloaded(Instant now) const {
+  return service_.pairs_audio || (now - long_queue_time_ < kLongQueueMemory &&
+                                  (is_shedding() || get_estimate().get_utilization() >= kMinOverloadUtilization));
 }
 
 PassPacing CpuBudget::get_pacing() const {

@@ -48,7 +48,7 @@ class CpuBudget {
   // Smoothed over about half a second, or 1 while the service is reduced.
   double get_load() const { return is_shedding() || host_limit_ < kNoPriorityLimit ? 1 : load_; }
   // Audio is shed or late because of this worker, so its callers should not take silence for a failure.
-  bool is_overloaded(Instant now) const { return service_.pairs_audio || now - long_queue_time_ < kLongQueueMemory; }
+  bool is_overloaded(Instant now) const;
   PassPacing get_pacing() const;
   const CpuEstimate& get_estimate() const { return estimator_.get_estimate(); }
 

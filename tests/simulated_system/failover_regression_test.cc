@@ -1,4 +1,5 @@
 // Scenarios that need the caller's recovery to keep promises 3 and 4. Each file is named after the behaviour.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "lab/scenario/scenario_parser.h"
@@ -68,6 +69,37 @@ events = [{ at_s = 3, until_s = 4.5, action = "cut_link", between = ["a-0", "a-1
   ASSERT_TRUE(list_primaries(5s) != assigned_relays || count_routes_without_trunk() > 0);
   EXPECT_EQ(list_primaries(19s), assigned_relays);
   EXPECT_EQ(count_routes_without_trunk(), 0U);
+}
+
+// K400 and K500. All relays stall for 60 ms at 3 s, and a-0 stops for good at stop_time_s. Returns the audio's report.
+Json simulate_stall_and_stop(double stop_time_s, std::string_view call_keys, std::string_view further_events = "") {
+  constexpr std::string_view kScenario = R"(duration_s = 8
+regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
+links = [{{ between = ["a", "b"], delay_ms = 30 }}]
+calls = [{{ name = "main", from = "a", to = "b", {} }}]
+events = [{{ at_s = 3, until_s = 3.06, action = "pause", target = "*" }},
+          {{ at_s = {}, action = "pause", target = "a-0" }}, {}]
+)";
+  return Simulation(parse_scenario(fmt::format(kScenario, call_keys, stop_time_s, further_events), "test.toml"), 1)
+      .finish_run()["audio"];
+}
+
+TEST(FailoverRegression, StallOfALightlyLoadedRelayDoesNotDelayItsFailover) {
+  for (const double stop_time_s : {3.07, 3.3}) {
+    const Json audio = simulate_stall_and_stop(stop_time_s, "count = 6");
+    EXPECT_LT(audio["max_gap_ms"].get<double>(), 220) << stop_time_s;
+    EXPECT_EQ(audio["min_flow_on_time_percent"].get<double>(), 100) << stop_time_s;
+  }
+}
+
+TEST(FailoverRegression, AudioLeavesASilentOverloadedRelayBeforeItsSuspicion) {
+  for (const char* call_keys : {"count = 40", "count = 40, tls = true, access = { udp_capacity_mbit_s = 0 }"}) {
+    for (const double stop_time_s : {3.15, 3.3}) {
+      const Json audio = simulate_stall_and_stop(
+          stop_time_s, call_keys, R"({ at_s = 1, action = "limit_cpu", target = "a-0", load_percent = 300 })");
+      EXPECT_LT(audio["max_gap_ms"].get<double>(), 400) << call_keys << " at " << stop_time_s;
+    }
+  }
 }
 
 TEST(FailoverRegression, CallersThatLeaveTheSameBlackHolesMeetAtTheNextRelay) {

@@ -11,8 +11,8 @@ namespace {
 // An outage of the caller's own link silences every relay. So a link is replaced only if it stays silent for this long
 // after another has answered.
 constexpr Duration kPromotionDelay = 45ms;
-// Just over TCP's shortest retransmission timeout.
-constexpr Duration kMaxStreamSilence = 230ms;
+// Just over TCP's shortest retransmission timeout, and two periods of a CPU quota.
+constexpr Duration kMaxRecoverableSilence = 230ms;
 // The silence that precedes the first probe of the standbys.
 constexpr Duration kDetectionTime = 70ms;
 // One loss among the recent datagrams of an idle link, and a detour that makes two replayed packets late.
@@ -50,9 +50,9 @@ bool LinkFailure::allows_speculation(const AccessPath& path, Duration route_dela
 PathList LinkFailure::list_alternatives(Duration route_delay) const {
   const auto proves_network = [this](const AccessPath* path) { return shares_network(*path) && has_answered(*path); };
   const bool is_relay_fault = failing_.is_black_hole || (is_down_ && std::ranges::any_of(paths_, proves_network));
-  // A stream is suspected late, because TCP may still repair it. Its audio need not wait for that.
-  const bool is_suspect =
-      !failing_.is_valid() || (failing_.cost.uses_tls && now_ - failing_.receive_time > kMaxStreamSilence);
+  // A stream and an overloaded relay are suspected late, because both may still recover. Audio need not wait for that.
+  const bool is_suspect = !failing_.is_valid() || ((failing_.cost.uses_tls || failing_.is_overloaded) &&
+                                                   now_ - failing_.receive_time > kMaxRecoverableSilence);
   PathList alternatives;
   for (const AccessPath* path : paths_) {
     if (path == &failing_ || !path->is_valid()) continue;

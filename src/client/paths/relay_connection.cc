@@ -23,6 +23,9 @@ constexpr Duration kBackgroundInterval = 2s;
 constexpr Duration kMaxUncoveredQueueTime = 1500ms;
 // An overloaded relay gets this many times fewer heartbeats.
 constexpr int kOverloadHeartbeatFactor = 3;
+// An overloaded relay pauses for up to a period of its CPU quota, and defers a sparse acknowledgement by 420 ms.
+constexpr Duration kMaxOverloadAudioSilence = 150ms;
+constexpr Duration kMaxOverloadAckDelay = 450ms;
 
 }  // namespace
 
@@ -202,7 +205,7 @@ void RelayConnection::update_path() {
   }
   outage_start_time_ = path_.is_valid() ? kNever : std::min(outage_start_time_, now);
   const Instant doubt_time = std::min(link_->get_oldest_unacknowledged_time() + kMaxJitter, now);
-  const bool is_overdue = now - doubt_time > path_.get_round_trip_time() + kMaxAckDelay && !path_.is_overloaded;
+  const bool is_overdue = now - doubt_time > path_.get_round_trip_time() + kMaxAckDelay && !is_silence_explained();
   const Instant oldest_time = link_->get_oldest_unacknowledged_time();
   silence_time_ = kNever;
   // Bare acknowledgements and a lossy link's audio arrive too irregularly, and a minimal link has no room for false
@@ -214,6 +217,15 @@ void RelayConnection::update_path() {
   }
   path_.is_silent = now >= silence_time_;
   path_.doubt_time = is_overdue || link_->is_suspect() ? std::min(doubt_time, outage_start_time_) : outage_start_time_;
+}
+
+// An overloaded relay defers its acknowledgements, but not the audio that it forwards.
+bool RelayConnection::is_silence_explained() const {
+  if (!path_.is_overloaded) return false;
+  if (path_.receive_time - path_.audio_time < kMaxJitter && !state_.service.is_call_shed())
+    return context_.now - path_.receive_time < kMaxOverloadAudioSilence;
+  const Instant due_time = link_->get_oldest_unacknowledged_time() + path_.get_round_trip_time();
+  return context_.now - std::max(path_.receive_time, due_time) < kMaxOverloadAckDelay;
 }
 
 void RelayConnection::send_heartbeat() {

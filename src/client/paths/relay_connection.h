@@ -103,6 +103,8 @@ class RelayConnection final : private MessageHandler {
   void apply_role();
   void measure_link();
   void update_path();
+  // Whether an overload of the relay explains an overdue acknowledgement.
+  bool is_silence_explained() const;
   void send_hello(DatagramSink& sink);
 
   CallContext& context_;
