@@ -27,4 +27,8 @@ confirmed. The older bound now keeps its turn (`ImprovementsDoNotPostponeTheConf
 
 **Result.** Real processes, 300 ms: the longest gap is 0.17 s in place of 9 s, and no packet is late.
 
+**It returned with the trunks' path model.** The standstill adds 300 ms to the one-way delay that the relay's trunks measure. The model took any delay above 250 ms for a queue,
+inferred a bottleneck, and shed the newest calls, even those of the relay's sibling. Their callers then moved between bypasses. With that limit, five real runs had longest gaps of
+0.7 to 3.8 s, and four failed. Without it, four runs had no gap. A constant delay without loss is unlikely as a queue anyway, and the tests of deep queues pass without the limit.
+
 **Limit.** A call that starts in the second before the links notice can get a false bound. Its route withdraws that bound, but a packet of that second can be late if it really takes over 400 ms (reasoned).

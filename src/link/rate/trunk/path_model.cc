@@ -11,8 +11,6 @@ constexpr DataRate kMinCapacity = DataRate::from_kbit_s(100);
 constexpr float kCapacityStep = 0.03;
 constexpr float kMaxCapacityIndex = 540;
 constexpr float kMinRandomLoss = 0.004;
-// A longer path is useless for calls, so more delay is always a queue.
-constexpr float kMaxPathDelayMs = 250;
 
 // The cost of a change to any capacity, and to an adjacent one.
 constexpr float kCapacityJumpCost = 10;
@@ -119,7 +117,7 @@ class PathModel::PeriodCosts {
     if (std::abs(rise_ms) >
         noise_ms_ + std::min(kMinDelayToleranceMs + history.path_delay_ms / 4, kMaxDelayToleranceMs)) {
       idle.cost += kDelayJumpCost + kDelayJumpCostPerMs * std::abs(rise_ms);
-      idle.path_delay_ms = std::min(delay_noise_.value, kMaxPathDelayMs);
+      idle.path_delay_ms = delay_noise_.value;
     }
     // The excess over the capacity has overflowed, or it is an error of the measured rate.
     const auto get_loss_cost = [&](float rate_weight) {
