@@ -80,10 +80,9 @@ void MediaSender::adopt_policer_state(const PredecessorState& state) {
     const auto count_used_bytes = [&] {
       return state.used_bytes[to_index(layer)] + sender_.count_pending_bytes(layer);
     };
-    if (static_cast<double>(count_used_bytes()) > Policer::get_ingress_burst_size(layer, rates_kbit_s)) {
-      sender_.discard_pending(layer);
+    const Duration refill_time = Policer::get_refill_time(layer, count_used_bytes(), rates_kbit_s);
+    if (refill_time > 0us && !sender_.hold_pending(layer, context_.now + refill_time))
       events_.key_frame_mask |= 1U << to_index(layer);
-    }
     policer_.raise_used_bytes(context_.now, layer, count_used_bytes(), rates_kbit_s);
   }
 }

@@ -30,7 +30,7 @@ class MediaSender {
 
   SendResult send_frame(Instant offer_time, Layer layer, std::span<const Bytes> payloads);
   void update_target();
-  // Continues the bursts of the previous instances. Waiting frames that the relay would truncate are dropped whole.
+  // Continues the bursts of the previous instances. Accepted frames wait until the relay's policer has room.
   void adopt_policer_state(const PredecessorState& state);
   void set_layer_paused(Layer layer, bool paused) {
     paused_[to_index(layer)] = paused;

@@ -27,6 +27,11 @@ class TokenBucket {
   }
 
   void clear_tokens() { tokens_ = 0; }
+  // A negative amount is a debt, which the refill repays first.
+  void set_tokens(Instant now, double amount) {
+    tokens_ = amount;
+    update_time_ = now;
+  }
 
   // Converts the state to a clock that reads offset more.
   void shift_clock(Duration offset) {

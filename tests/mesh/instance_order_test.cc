@@ -136,6 +136,40 @@ TEST_F(InstanceOrderTest, FirstFrameOfAnInstanceIsDeliveredIfAndOnlyIfItIsAccept
   }
 }
 
+TEST_F(InstanceOrderTest, AcceptedFrameWaitsIfThePredecessorsHaveUsedTheReserveOfTheIngress) {
+  MemoryMesh::Caller& first = open_ticket();
+  mesh.run_for(3s);
+  ASSERT_EQ(mesh.send_frame(first, Layer::kVideo0, 67, 1000), SendResult::kAccepted);
+  mesh.run_for(200ms);
+  mesh.close_caller(first);
+  // Each sends 1.4 times the tolerated rate.
+  for (uint64_t index = 1; index <= 6; ++index) {
+    MemoryMesh::Caller& successor = open_ticket();
+    ASSERT_EQ(mesh.send_frame(successor, Layer::kVideo0, 13, 1000), SendResult::kAccepted);
+    mesh.run_for(200ms);
+    mesh.close_caller(successor);
+    ASSERT_EQ(peer.client->get_statistics().delivered_packets[1], 67 + 13 * index);
+  }
+}
+
+TEST_F(InstanceOrderTest, InstanceThatSendsAtItsLimitRepaysTheReserveOfTheIngress) {
+  mesh.run_for(3s);
+  uint64_t accepted_count = 0;
+  for (int index = 0; index < 5; ++index) {
+    MemoryMesh::Caller& instance = open_ticket();
+    ASSERT_EQ(mesh.send_frame(instance, Layer::kVideo0, 18, 1000), SendResult::kAccepted);
+    accepted_count += 18;
+    for (int step = 0; step < 200; ++step) {
+      mesh.run_for(10ms);
+      accepted_count += mesh.send_frame(instance, Layer::kVideo0, 1, 1000) == SendResult::kAccepted ? 1 : 0;
+    }
+    mesh.run_for(40ms);
+    mesh.close_caller(instance);
+  }
+  mesh.run_for(100ms);
+  EXPECT_EQ(peer.client->get_statistics().delivered_packets[1], accepted_count);
+}
+
 TEST_F(InstanceOrderTest, FinalCountsSurviveACrashOfThePrimaryAfterItsConfirmation) {
   MemoryMesh::Caller& caller = open_ticket();
   mesh.run_for(3s);
