@@ -54,6 +54,11 @@ class DatagramSink {
   // Returns kMaxDatagramSize writable bytes. A buffer that is not committed is reused by the next call.
   virtual MutableBytes begin_datagram() = 0;
   virtual void commit_datagram(const NetworkPath& path, size_t size) = 0;
+  // For a receiver that cannot check the deadline itself. A driver with a real clock drops the datagram if it has not
+  // left by then.
+  virtual void commit_expiring_datagram(const NetworkPath& path, size_t size, Instant /*deadline*/) {
+    commit_datagram(path, size);
+  }
 
   void send_datagram(const NetworkPath& path, Bytes datagram) {
     std::copy(datagram.begin(), datagram.end(), begin_datagram().begin());

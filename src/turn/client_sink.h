@@ -20,7 +20,7 @@ class ClientSink final : public DatagramSink {
 
   MutableBytes begin_datagram() override { return buffer_ = udp_sink_.begin_datagram(); }
   void commit_datagram(const NetworkPath& path, size_t size) override {
-    if (path.transport == Transport::kUdp) return udp_sink_.commit_datagram(path, size);
+    if (path.transport == Transport::kUdp) return udp_sink_.commit_expiring_datagram(path, size, deadline_);
     stream_messages_.append_record(&path, encode_time_prefix(deadline_), buffer_.first(size));
   }
 

@@ -29,7 +29,8 @@ void TurnFront::receive_handoff(const NetworkPath& source, Bytes datagram) {
   }
   TurnAllocation* allocation = allocations_.find_allocation(source);
   if (std::ranges::equal(datagram, kTurnEndMarker)) {
-    if (allocation != nullptr) allocations_.remove_allocation(*allocation, true);
+    // A middlebox or a change of network ends a stream too, so this is no release.
+    if (allocation != nullptr) allocations_.remove_allocation(*allocation, false);
   } else if (!handle_message(source, allocation, datagram, arrival_time)) {
     worker_.increment_counter(RelayCounter::kMalformedDatagrams);
   }

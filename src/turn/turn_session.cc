@@ -47,11 +47,12 @@ TurnAllocation& TurnSession::add_allocation(const NetworkPath& path, bool is_ipv
     address.port = addresses_.get_allocation_port(path.transport != Transport::kUdp, relay_index_,
                                                   next_allocation_index_++ % kMaxAllocationsPerSession);
   } while (std::ranges::any_of(allocations_, has_port));
+  was_released_ = false;
   return allocations_.emplace_back(*this, path, address);
 }
 
 void TurnSession::remove_allocation(const TurnAllocation& allocation, bool is_released) {
-  was_released_ = is_released;
+  was_released_ |= is_released;
   pairs_.remove_allocation(allocation);
   allocations_.remove_if([&](const TurnAllocation& other) { return &other == &allocation; });
   request_poll();
@@ -78,6 +79,9 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
   if (payload_time_ != now) caller_->prefetch_send_state();
   if (caller_->has_ended()) return;
   if (!is_stun(payload)) {
+    // Closing a connection sends RTCP and a DTLS alert, which a release on another allocation can overtake.
+    was_released_ =
+        was_released_ && (is_dtls(payload) || (is_rtp_or_rtcp(payload) && is_rtcp_type(get_payload_type(payload))));
     pairs_.record_data({&allocation, peer});
     if (state_ != State::kServing) enter_state(State::kServing);
   } else {

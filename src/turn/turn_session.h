@@ -17,7 +17,8 @@ class TurnSession final : ProxyCaller::Listener {
 
   // The session has fewer than kMaxAllocationsPerSession.
   TurnAllocation& add_allocation(const NetworkPath& path, bool is_ipv4);
-  // is_released is false if the allocation has expired. The release of the last one is a hang-up.
+  // is_released says that the client has deleted it with a Refresh. The end of the last one is a hang-up if the client
+  // has released any since it last sent media.
   void remove_allocation(const TurnAllocation& allocation, bool is_released);
   // Only the other participant is reachable. An SDK has no relayed address, so any address stands for it.
   bool is_peer_ip(const IpAddress& ip) const;
@@ -69,6 +70,7 @@ class TurnSession final : ProxyCaller::Listener {
   Instant payload_time_ = kDistantPast;
   Instant update_time_ = kDistantPast;
   bool has_delivered_ = false;
+  bool was_released_ = false;
   IcePairSelector pairs_;
 
   const TurnGrant grant_;
@@ -77,7 +79,6 @@ class TurnSession final : ProxyCaller::Listener {
   SiblingRelay sibling_;
   std::list<TurnAllocation> allocations_;
   size_t next_allocation_index_ = 0;
-  bool was_released_ = false;
   // Set inside the relay's packet path, and applied by poll.
   std::optional<State> next_state_;
   Instant state_time_;

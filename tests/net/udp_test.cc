@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
+#include "net/platform/clock.h"
 #include "net/poller.h"
 #include "net/receive_batch.h"
 #include "net/send_batch.h"
@@ -91,6 +94,27 @@ TEST_P(UdpFamilyTest, ResendsUnsegmentedAfterEioAndStopsUsingGso) {
   counters = transfer_datagrams(failing_batch, *sender, *receiver, {800, 800});
   EXPECT_EQ(counters.gso_failures, 2);
   EXPECT_EQ(counters.dropped_datagrams, 0);
+}
+
+// Like a preemption inside the system call, after its first message.
+int stall_after_first_message(int fd, mmsghdr* headers, unsigned int count, int flags) {
+  const int sent_count = sendmmsg(fd, headers, 1, flags);
+  std::this_thread::sleep_for(120ms);
+  return sent_count + sendmmsg(fd, headers + 1, count - 1, flags);
+}
+
+TEST_P(UdpFamilyTest, DatagramsThatExpireBeforeOrDuringAFlushAreDropped) {
+  SendBatch stalling_batch(stall_after_first_message);
+  stalling_batch.select_socket(*sender);
+  const Instant now = read_unslewed_clock();
+  // Rising sizes keep them out of one GSO message.
+  size_t size = 0;
+  for (const Instant deadline : {now - 1ms, kNever, now + 100ms, now + 1h})
+    stalling_batch.commit_expiring_datagram({receiver->get_local_address()}, ++size, deadline);
+  stalling_batch.flush_datagrams();
+  const auto has_size = [](size_t expected) { return testing::Field(&Arrival::payload, testing::SizeIs(expected)); };
+  EXPECT_THAT(receive_arrivals(*receiver, 2), testing::ElementsAre(has_size(2), has_size(4)));
+  EXPECT_EQ(stalling_batch.get_counters().dropped_datagrams, 2);
 }
 
 TEST(Udp, WildcardSocketAnswersFromTheAddressDialled) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "flow/bundle_classifier.h"
+#include "turn/stream_output_queue.h"
 #include "turn/support/turn_mesh.h"
 #include "wire/policer.h"
 
@@ -94,6 +95,17 @@ TEST(TurnCall, PacketsThatExpireDuringAPollAreDropped) {
   }
 }
 
+TEST(TurnCall, MessagesThatExpireBehindAWriteToAStreamAreDropped) {
+  StreamOutputQueue queue;
+  queue.push_message(to_bytes("a"), kNever);
+  queue.push_message(to_bytes("bb"), Instant{1s});
+  queue.push_message(to_bytes("ccc"), Instant{2s});
+  ByteVector output{'x'};
+  EXPECT_EQ(queue.take_messages(Instant{2s}, output), 1);
+  EXPECT_EQ(to_text(output), "accc");
+  EXPECT_TRUE(queue.is_empty());
+}
+
 TEST(TurnCall, VideoIsPolicedToTheRatesOfTheLastUpdate) {
   TurnMesh mesh("ab");
   auto [first, second] = mesh.add_turn_call(5);
@@ -163,6 +175,51 @@ TEST(TurnCall, AnyAddressStandsForAnSdkParticipant) {
   client.refresh_allocation(0);
   mesh.run_for(200ms);
   EXPECT_EQ(caller.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+// A client with two allocations, whose streams end, calls an SDK.
+class TurnStreamEndTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(unused_.allocate_address(), kNone);
+    connect_client();
+  }
+
+  void connect_client() {
+    ASSERT_EQ(client_.allocate_address(), kNone);
+    ASSERT_EQ(client_.bind_channel(SocketAddress::parse_text("192.0.2.99:5004").value()), kNone);
+    send_media(mesh_, {&client_}, 2s);
+  }
+
+  void end_stream() {
+    client_.report_stream_end();
+    mesh_.run_for(3s);
+  }
+
+  TurnMesh mesh_{"ab"};
+  const MemoryMesh::Caller& peer_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, {2}, {1}));
+  const TurnCredential credential_ = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1}, {2}), false);
+  TurnTestClient& client_ = mesh_.add_client(1, credential_);
+  TurnTestClient& unused_ = mesh_.add_client(1, credential_);
+};
+
+TEST_F(TurnStreamEndTest, IsNoHangUpAndTheClientCanReturn) {
+  ASSERT_EQ(unused_.refresh_allocation(0), kNone);
+  send_media(mesh_, {&client_}, 100ms);
+  end_stream();
+  EXPECT_EQ(peer_.client->get_status_reason(), StatusReason::kPeerSilent);
+  for (const CallQuality& record : mesh_.get_relay(1).build_load_report().ended_calls)
+    EXPECT_EQ(record.session.end, SessionEnd::kLost);
+  client_.deliveries.clear();
+  connect_client();
+  EXPECT_NE(peer_.client->get_status(), CallStatus::kUnreachable);
+  EXPECT_GE(client_.deliveries.size(), 90);
+}
+
+TEST_F(TurnStreamEndTest, CompletesAHangUpThatAReleaseHasBegun) {
+  ASSERT_EQ(unused_.refresh_allocation(0), kNone);
+  end_stream();
+  EXPECT_EQ(peer_.client->get_status_reason(), StatusReason::kCallEnded);
 }
 
 // A participant with libwebrtc has allocations at relays 1 and 3. Its peer is at relay 2.

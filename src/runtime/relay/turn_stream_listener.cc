@@ -11,6 +11,7 @@
 #include "common/token_bucket.h"
 #include "net/clocks.h"
 #include "net/socket_calls.h"
+#include "turn/stream_output_queue.h"
 #include "wire/turn_framing.h"
 
 namespace wovenline {
@@ -74,7 +75,7 @@ struct TurnStream {
   size_t input_size = 0;
   // What a write is sending, and what follows it.
   ByteVector writing;
-  ByteVector waiting;
+  StreamOutputQueue waiting;
   Instant write_start_time = kNever;
   // The input in the socket may be this old.
   Instant backlog_time = kNever;
@@ -266,22 +267,22 @@ class TurnStreamListener::Implementation {
       if (type == kAllocateSuccessType) set_allocated(stream, true);
       // A client does not repeat a request over TCP, so responses have room beyond that of media.
       const bool is_media = is_channel_data(message) || type == kDataIndicationType;
-      if (now > deadline || stream.writing.size() + stream.waiting.size() > kMaxBacklogSize * (is_media ? 1 : 2) ||
+      if (stream.writing.size() + stream.waiting.get_byte_count() > kMaxBacklogSize * (is_media ? 1 : 2) ||
           (is_media && now - stream.write_start_time > kMaxWriteDuration)) {
         ++server_.uncounted_stream_drops;
         return;
       }
-      if (stream.writing.empty() && stream.waiting.empty()) idle_streams.push_back(entry->second);
-      stream.waiting.insert(stream.waiting.end(), message.begin(), message.end());
+      if (stream.writing.empty() && stream.waiting.is_empty()) idle_streams.push_back(entry->second);
+      stream.waiting.push_message(message, deadline);
     });
     for (const StreamPointer& stream : idle_streams) write_output(stream);
   }
 
   void write_output(const StreamPointer& stream) {
-    stream->writing.clear();
-    stream->write_start_time = stream->waiting.empty() ? kNever : read_unslewed_clock();
-    if (stream->waiting.empty()) return;
-    std::swap(stream->writing, stream->waiting);
+    const Instant now = read_unslewed_clock();
+    server_.uncounted_stream_drops += stream->waiting.take_messages(now, stream->writing);
+    stream->write_start_time = stream->writing.empty() ? kNever : now;
+    if (stream->writing.empty()) return;
     stream->visit_layer([&](auto& layer) {
       asio::async_write(layer, asio::buffer(stream->writing), [this, stream](const error_code& error, size_t) {
         error ? close_stream(*stream) : write_output(stream);

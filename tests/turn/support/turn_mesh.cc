@@ -60,6 +60,13 @@ void TurnTestClient::send_channel_data(Bytes payload, uint16_t number) const {
   send_bytes(message);
 }
 
+void TurnTestClient::report_stream_end() const {
+  const NetworkPath path{address};
+  HandoffBatch messages;
+  messages.append_record(&path, encode_time_prefix(kNever), kTurnEndMarker);
+  mesh.get_server(relay).receive_stream_messages(messages);
+}
+
 TurnMesh::TurnMesh(std::string_view regions, size_t worker_count)
     : MemoryMesh(make_configs(*this, regions, worker_count)) {
   filter = [this](Datagram& datagram) { return route_datagram(datagram); };
