@@ -15,8 +15,12 @@ async function takeSample() {
     } else if (entry.type === "inbound-rtp") {
       sample.nack_count = entry.nackCount;
       sample.frames = entry.framesDecoded;
+      sample.key_frames = entry.keyFramesDecoded;
       sample.retransmitted_bytes = entry.retransmittedBytesReceived ?? 0;
       sample.video_bytes = entry.bytesReceived - sample.retransmitted_bytes;
+    } else if (entry.type === "outbound-rtp" && entry.kind === "video") {
+      Object.assign(sample, {encoded_frames: entry.framesEncoded, sent_bytes: entry.bytesSent,
+        target_kbit_s: entry.targetBitrate / 1000});
     } else if (entry.type === "transport" && entry.selectedCandidatePairId) {
       const pair = statistics.get(entry.selectedCandidatePairId);
       const [local, remote] = [statistics.get(pair.localCandidateId), statistics.get(pair.remoteCandidateId)];
