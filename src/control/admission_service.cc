@@ -84,10 +84,10 @@ class AdmissionService::Implementation {
         planner(config, ledger, registry, now) {}
 
   Ledger make_empty_ledger() {
-    return Ledger([this](const CallRecord& record) {
+    return Ledger([this](const CallRecord& record, Instant min_admission_time) {
       quality_store.add_call(record);
       // A leader deletes before the batch is stored.
-      if (!leader_since) call_histories.add_deletion(record, false);
+      if (!leader_since) call_histories.add_deletion(record, min_admission_time, false);
     });
   }
 
@@ -192,6 +192,7 @@ class AdmissionService::Implementation {
     if (std::optional<CallReply> denial = planner.admit_call(now, record)) return std::move(*denial);
     entropy.fill_bytes(record.secret);
     renew_grants(wall_time, record);
+    ledger.set_min_admission_time(now);
     ledger.put_call(record).activity = {.last_active_time = now, .vacancy_time = now};
     return make_call_reply(CallOutcome::kCreated, std::move(record));
   }
@@ -252,16 +253,18 @@ class AdmissionService::Implementation {
   }
 
   void release_call(const CallEntry& entry) {
-    run_when_confirmed([this, record = entry.get_record(), activity = entry.activity] {
+    run_when_confirmed([this, record = entry.get_record(), activity = entry.activity, time = entry.min_admission_time] {
       for (RelayId relay : list_attached_relays(record, activity)) outbox.add_revocation(relay, record.call_id);
-      call_histories.add_deletion(record, true);
+      call_histories.add_deletion(record, time, true);
     });
     ledger.delete_call(entry);
   }
 
   // No relay is told, because it would end the call if the callers came back from behind a partition.
   void release_restorable_call(MeshTime wall_time, const CallEntry& entry) {
-    run_when_confirmed([this, record = entry.get_record()] { call_histories.add_deletion(record, true); });
+    run_when_confirmed([this, record = entry.get_record(), time = entry.min_admission_time] {
+      call_histories.add_deletion(record, time, true);
+    });
     retain_released_call(ledger, entry, wall_time, config.max_calls);
   }
 
@@ -602,6 +605,7 @@ void AdmissionService::poll(Instant now) {
 EndedCalls AdmissionService::take_ended_calls(Instant now, bool has_current_ledger) {
   Implementation& self = *implementation_;
   self.call_histories.set_ledger_current(has_current_ledger);
+  if (has_current_ledger) self.ledger.set_min_admission_time(now - CallHistoryTable::kMaxAdmissionDelay);
   EndedCalls ended = self.call_histories.take_ended_calls(now, self.ledger, self.registry);
   // The last primary of a participant may have crashed, or reported before this node had loaded the call.
   for (const CallHistory& call : ended.calls) {

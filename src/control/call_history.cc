@@ -23,8 +23,6 @@ constexpr size_t kEndedCallAllowance = 250'000;
 
 // Both participants of a tenth of the calls at the peak.
 constexpr size_t kMaxStatusChangeCount = 300'000;
-// A follower with a current ledger has a call this long after its admission.
-constexpr Duration kMaxAdmissionDelay = 3s;
 
 const LimitCounter kStatusChangeLimit("unwritten_status_changes",
                                       "the event stream continues on another node, or has a gap");
@@ -66,6 +64,31 @@ bool has_all_reports(const CallHistory& history, const RelayRegistry& registry) 
   return check_call_relays(history, registry, [&](const RelayState& state) {
     return state.report_time >= std::max(history.deletion_time, state.overdue_report_time) + kRevocationWaitTime;
   });
+}
+
+// A relay that crashes reports none of its sessions, so only relays without a gap in their reports exclude one.
+bool excludes_further_session(const CallHistory& history, ParticipantIndex participant, const RelayRegistry& registry) {
+  const ReportedSession* last_session = nullptr;
+  for (const ReportedSession& session : history.sessions) {
+    if (session.quality.participant == participant && session.quality.session.end != SessionEnd::kMoved &&
+        (last_session == nullptr || session.end_time >= last_session->end_time))
+      last_session = &session;
+  }
+  const Instant start_time = last_session != nullptr ? last_session->end_time : history.min_admission_time;
+  const auto has_reported_since = [&](RelayId relay) {
+    return registry.has_complete_reports(relay, start_time) &&
+           registry.find_relay(relay)->report_time >= history.deletion_time + kRevocationWaitTime;
+  };
+  return last_session != nullptr && last_session->quality.session.end == SessionEnd::kClosed
+             ? has_reported_since(last_session->relay)
+             : std::ranges::all_of(history.record->placement[participant], has_reported_since);
+}
+
+CallHistory finalize_history(CallHistory history, const RelayRegistry& registry) {
+  history.omitted_session_count += count_unreported_sessions(history);
+  history.is_complete = history.omitted_session_count == 0 && excludes_further_session(history, 0, registry) &&
+                        excludes_further_session(history, 1, registry);
+  return history;
 }
 
 // A relay that was cut off may have a backlog of sessions.
@@ -163,11 +186,12 @@ LiveSessionPage CallHistoryTable::list_live_sessions(CallId first_call_id) {
   return {std::move(sessions), next_id};
 }
 
-void CallHistoryTable::add_deletion(const CallRecord& record, bool is_leader) {
+void CallHistoryTable::add_deletion(const CallRecord& record, Instant min_admission_time, bool is_leader) {
   Entry* entry = find_or_add_entry(record.call_id);
   // A reload of the ledger replays the deletions whose events are still due.
   if (entry == nullptr || (entry->needs_event && entry->history.record && !progress_.sees_all_deletions)) return;
   entry->history.record = std::make_shared<CallRecord>(record);
+  entry->history.min_admission_time = min_admission_time;
   entry->history.deletion_time = last_take_time_;
   entry->was_leader = is_leader;
   entry->needs_event = progress_.sees_all_deletions;
@@ -263,7 +287,7 @@ EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger,
     history.is_only_event = !entry.was_leader && std::ranges::none_of(history.sessions, is_recent);
     if (std::exchange(entry.needs_event, false) || !history.is_only_event) {
       if (!entry.was_leader) correct_deletion_time(history);
-      ended.calls.emplace_back(history).omitted_session_count += count_unreported_sessions(history);
+      ended.calls.push_back(finalize_history(history, registry));
     }
     const bool is_complete = !lacks_reports && has_timely_reports(history, registry) &&
                              (history.sessions.empty() || has_all_sessions(history));

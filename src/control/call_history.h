@@ -20,6 +20,8 @@ struct ReportedSession {
 struct CallHistory {
   // Set once the call is deleted.
   std::shared_ptr<const CallRecord> record;
+  // See CallEntry.
+  Instant min_admission_time = kDistantPast;
   Instant deletion_time;
   // The node was not following the log then, so deletion_time is the end of the last session.
   bool is_deletion_time_estimated = false;
@@ -27,6 +29,8 @@ struct CallHistory {
   std::vector<ReportedSession> sessions;
   // Past the limit. Once the call has ended, also those that no relay has reported.
   uint32_t omitted_session_count = 0;
+  // Set once it is taken: the reports show that the call had no other sessions.
+  bool is_complete = false;
   std::array<ParticipantQuality, 2> qualities;
   // A follower has no session of the call from its own time, so only the event stream gets this record.
   bool is_only_event = false;
@@ -74,6 +78,8 @@ class CallHistoryTable {
   static constexpr size_t kMaxSessionsPerParticipant = 8;
   // EndedCalls::unsaved_sessions may be incomplete if it has this size.
   static constexpr size_t kMaxUnsavedSessionCount = 65'536;
+  // A follower with a current ledger has a call this long after its admission.
+  static constexpr Duration kMaxAdmissionDelay = 3s;
 
   // max_calls is the limit of the ledger.
   CallHistoryTable(Instant now, size_t max_calls);
@@ -84,7 +90,7 @@ class CallHistoryTable {
   LiveSessionPage list_live_sessions(CallId first_call_id);
   // The deletion is dated at the last take_ended_calls. A call without a session that ended since this node started is
   // recorded only by its leader, because a follower cannot tell it from an old call in a log that it replays.
-  void add_deletion(const CallRecord& record, bool is_leader);
+  void add_deletion(const CallRecord& record, Instant min_admission_time, bool is_leader);
   void add_status_change(const ReportedStatusChange& change);
   // Precedes each take_ended_calls whose status changes or progress are used.
   void set_ledger_current(bool is_current);

@@ -25,6 +25,8 @@ struct CallEntry {
   uint16_t revision = 0;
   uint32_t index_in_shard = 0;
   mutable CallActivity activity;
+  // A lower bound on this node's clock. It is never stored, so it is kDistantPast for a call that the node has loaded.
+  mutable Instant min_admission_time = kDistantPast;
 
   std::string_view get_name() const { return get_encoded_call_name(encoded_record); }
   CallRecord get_record() const { return *decode_record(encoded_record); }

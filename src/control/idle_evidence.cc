@@ -70,7 +70,9 @@ bool IdleEvidence::is_abandoned(const CallEntry& entry) const {
 
 // A caller that opens the call learns of other relays only from one in its ticket, which then lists the call.
 bool IdleEvidence::is_vacant(const CallRecord& record, const CallActivity& activity) const {
-  const auto proves_vacancy = [&](RelayId relay) { return has_complete_reports(relay, activity.vacancy_time); };
+  const auto proves_vacancy = [&](RelayId relay) {
+    return registry_.has_complete_reports(relay, activity.vacancy_time);
+  };
   return activity.vacancy_time >= observation_start_ && std::ranges::all_of(record.placement[0], proves_vacancy) &&
          std::ranges::all_of(record.placement[1], proves_vacancy);
 }
@@ -79,12 +81,6 @@ bool IdleEvidence::has_drained(RelayId relay) const {
   const RelayState* state = registry_.find_relay(relay);
   return state != nullptr && state->report.draining && !registry_.is_running(now_, *state) &&
          registry_.get_reachable_time(relay) <= state->report_time + kMaxStopDetectionTime;
-}
-
-bool IdleEvidence::has_complete_reports(RelayId relay, Instant start_time) const {
-  const RelayState* state = registry_.find_relay(relay);
-  return state != nullptr &&
-         std::ranges::max(state->series, {}, &ReportSeries::complete_time).complete_time <= start_time;
 }
 
 Instant IdleEvidence::get_relay_cutoff(RelayId relay) const {

@@ -29,8 +29,6 @@ class IdleEvidence {
  private:
   // Whether the relay was draining when it stopped. It may have started again behind a partition.
   bool has_drained(RelayId relay) const;
-  // Whether this node would have heard of any caller that attached to the relay since start_time.
-  bool has_complete_reports(RelayId relay, Instant start_time) const;
   // The latest last activity of a call that the relay's reports prove idle; kDistantPast if they prove nothing.
   Instant get_relay_cutoff(RelayId relay) const;
 

@@ -98,6 +98,8 @@ void Ledger::confirm_batch() {
 }
 
 void Ledger::revert_unconfirmed_changes() {
+  // A call whose deletion is reverted may have any age.
+  min_admission_time_ = kDistantPast;
   for (; !undo_log_.empty(); undo_log_.pop_back()) {
     UndoEntry& undo = undo_log_.back();
     if (const std::optional<CallRecord> previous = decode_record(undo.previous_record)) {
@@ -122,14 +124,16 @@ const CallEntry* Ledger::find_by_id(CallId call_id) const {
 }
 
 void Ledger::observe_release(const CallRecord& record) const {
-  if (record.is_released && observe_deletion_ && calls_.find_by_id(record.call_id) != nullptr)
-    observe_deletion_(record);
+  if (!record.is_released || !observe_deletion_) return;
+  if (const CallEntry* entry = calls_.find_by_id(record.call_id)) observe_deletion_(record, entry->min_admission_time);
 }
 
 const CallEntry& Ledger::store_call(const CallRecord& record, ByteVector encoded_record) {
   CallActivity activity;
+  Instant min_admission_time = min_admission_time_;
   if (const CallEntry* previous = find_by_id(record.call_id)) {
     activity = previous->activity;
+    min_admission_time = previous->min_admission_time;
     erase_call(*previous);
   }
   if (const CallEntry* previous = find_by_name(record.call_name)) erase_call(*previous);
@@ -137,6 +141,7 @@ const CallEntry& Ledger::store_call(const CallRecord& record, ByteVector encoded
   const CallEntry& entry =
       (record.is_released ? released_calls_ : calls_).insert_entry(record, std::move(encoded_record));
   entry.activity = activity;
+  entry.min_admission_time = min_admission_time;
   return entry;
 }
 
@@ -173,8 +178,9 @@ void Ledger::apply_operation(const LedgerOperation& operation) {
     const CallEntry* entry = find_by_id(deletion->call_id);
     if (entry == nullptr) return;
     checkpoint_credit_ += entry->encoded_record.size();
+    const Instant min_admission_time = entry->min_admission_time;
     const CallRecord record = erase_call(*entry);
-    if (observe_deletion_ && !record.is_released) observe_deletion_(record);
+    if (observe_deletion_ && !record.is_released) observe_deletion_(record, min_admission_time);
   } else if (const auto* contact = std::get_if<RelayContact>(&operation)) {
     store_relay(*contact);
   } else if (const auto* removal = std::get_if<DeleteRelayOperation>(&operation)) {

@@ -26,7 +26,7 @@ struct LedgerBatch {
 class Ledger {
  public:
   // Sees each call that a leader or a stored batch removes from get_calls.
-  using DeletionObserver = std::function<void(const CallRecord&)>;
+  using DeletionObserver = std::function<void(const CallRecord&, Instant min_admission_time)>;
   explicit Ledger(DeletionObserver observe_deletion = {});
 
   const CallTable& get_calls() const { return calls_; }
@@ -43,6 +43,9 @@ class Ledger {
 
   // Requires that no change is unconfirmed. See AdmissionService::apply_batch.
   [[nodiscard]] bool apply_batch(Bytes bytes);
+
+  // Sets CallEntry::min_admission_time for the calls that are added from now on.
+  void set_min_admission_time(Instant time) { min_admission_time_ = time; }
 
   // Replaces any call of the same name.
   const CallEntry& put_call(const CallRecord& record);
@@ -102,6 +105,7 @@ class Ledger {
   RelayTables relays_;
   RelayTables confirmed_relays_ = relays_;
   uint64_t applied_sequence_ = 0;
+  Instant min_admission_time_ = kDistantPast;
 
   BatchBuilder builder_;
   std::deque<UndoEntry> undo_log_;

@@ -146,6 +146,12 @@ std::optional<MeshTime> RelayRegistry::estimate_ticket_time(Instant now) const {
   return *median;
 }
 
+bool RelayRegistry::has_complete_reports(RelayId relay, Instant start_time) const {
+  const RelayState* state = find_relay(relay);
+  return state != nullptr &&
+         std::ranges::max(state->series, {}, &ReportSeries::complete_time).complete_time <= start_time;
+}
+
 bool RelayRegistry::is_in_contact(Instant now, RelayId relay) const {
   const RelayState* state = find_relay(relay);
   return is_reachable(now, relay) || (state != nullptr && !state->is_silent(now));

@@ -74,6 +74,8 @@ class RelayRegistry {
   // The relays that have been reachable since this node started, and when each last was.
   const std::set<RelayId>& get_reached_relays() const { return reached_relays_; }
   Instant get_reachable_time(RelayId relay) const { return reachable_times_[relay]; }
+  // Whether this node has every report that the relay made from start_time to its latest, with no restart between.
+  bool has_complete_reports(RelayId relay, Instant start_time) const;
   // Whether the relay reports or is reachable.
   bool is_in_contact(Instant now, RelayId relay) const;
   // Whether the relay runs, by its own reports or by those of its neighbours.

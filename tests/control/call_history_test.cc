@@ -23,6 +23,11 @@ class CallHistoryTest : public AdmissionFixture {
     return service_->take_ended_calls(now_).calls;
   }
 
+  void restart_relays() {
+    for (const RelayId relay : {1, 2, 3, 4}) ++mesh_.get_report(relay).incarnation;
+    run_for(kLoadReportInterval);
+  }
+
   void delete_call(const CallRecord& record) {
     EXPECT_TRUE(take_calls_after(0s).empty());
     execute_request({CallMethod::kDelete, record.call_name});
@@ -126,6 +131,58 @@ TEST_F(CallHistoryTest, SessionOfAReopeningIsRecordedAfterALostRevocation) {
   EXPECT_TRUE(take_calls_after(7s).empty());
   report_session(1, {.call_id = record.call_id, .instance_id = 2});
   EXPECT_EQ(take_calls_after(0s).at(0).sessions.size(), 3);
+}
+
+TEST_F(CallHistoryTest, CallThatNobodyJoinedHasACompleteRecord) {
+  delete_call(start_call());
+  EXPECT_TRUE(take_calls_after(15s).at(0).is_complete);
+}
+
+TEST_F(CallHistoryTest, RecordIsIncompleteIfTheRelaysCrashBeforeTheyReportASession) {
+  delete_call(start_call());
+  silent_relays_ = {1, 2, 3, 4};
+  EXPECT_FALSE(take_calls_after(15s).at(0).is_complete);
+}
+
+TEST_F(CallHistoryTest, RestartOfTheRelaysMakesOnlyTheRecordsOfEarlierCallsIncomplete) {
+  const CallRecord earlier_call = start_call();
+  restart_relays();
+  const CallRecord later_call = offer_calls(1).at(0);
+  run_for(30s);
+  delete_call(earlier_call);
+  EXPECT_FALSE(take_calls_after(15s).at(0).is_complete);
+  delete_call(later_call);
+  EXPECT_TRUE(take_calls_after(15s).at(0).is_complete);
+}
+
+// After a close, the participants may have opened the call again.
+TEST_F(CallHistoryTest, ClosedCallIsIncompleteOnlyIfItsRelaysRestartAfterTheClose) {
+  const std::array records{start_call(), offer_calls(1).at(0)};
+  for (const CallRecord& record : records) {
+    restart_relays();
+    report_session(1, {record.call_id, 0});
+    report_session(3, {record.call_id, 1});
+  }
+  delete_call(records[0]);
+  EXPECT_FALSE(take_calls_after(15s).at(0).is_complete);
+  delete_call(records[1]);
+  EXPECT_TRUE(take_calls_after(15s).at(0).is_complete);
+}
+
+TEST_F(CallHistoryTest, FollowerExcludesSessionsOnlyOfCallsThatWereAdmittedAfterItsLoad) {
+  const CallRecord loaded_call = start_call();
+  const std::vector<ByteVector> loaded_batches = std::exchange(log_, {});
+  const CallRecord followed_call = offer_calls(1).at(0);
+  delete_call(loaded_call);
+  delete_call(followed_call);
+  service_.emplace(config_, now_, entropy_);
+  run_for(5s);
+  for (const ByteVector& batch : loaded_batches) ASSERT_TRUE(service_->apply_batch(batch));
+  service_->take_ended_calls(now_, true);
+  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+  const std::vector<CallHistory> calls = take_calls_after(15s);
+  ASSERT_EQ(calls.size(), 2);
+  for (const CallHistory& call : calls) EXPECT_EQ(call.is_complete, *call.record == followed_call);
 }
 
 // Each call fails over, as in a restart of the fleet.

@@ -98,6 +98,7 @@ std::string format_call_record(const CallHistory& history, const RelayDirectory&
   call["end_time"] = formatter.format_time(history.deletion_time);
   if (history.is_deletion_time_estimated) call["is_end_time_estimated"] = true;
   call["omitted_sessions"] = history.omitted_session_count;
+  call["is_complete"] = history.is_complete;
   return call.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 

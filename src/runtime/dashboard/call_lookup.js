@@ -41,6 +41,8 @@ function describeRecord(record) {
   const omittedCount = sessions.reduce((total, session) => total + session.omitted_degradations, record.omitted_sessions);
   return [createElement("h3", {}, `${record.call_id} ended on ${formatTime(record.end_time)}`),
     ...omittedCount > 0 ? [createParagraph(`${omittedCount} sessions or short degradations are not in the record.`)] : [],
+    ...record.is_complete === false && record.omitted_sessions === 0 ?
+      [createParagraph("Sessions may be missing, because a relay of the call stopped or its reports have a gap.")] : [],
     createTable(["Receiver", "Audio on time", "video0 on time", "Bad windows", "Longest gap", "Freezes", "Failovers"], record.participants,
         ({id, quality}) => [quality?.bad_window_count > 0 ? "bad" : "", id, formatPercent(quality?.layers.audio.on_time_percent),
           formatPercent(quality?.layers.video0.on_time_percent), formatCount(quality?.bad_window_count),

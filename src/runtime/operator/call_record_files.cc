@@ -25,7 +25,10 @@ size_t count_sessions(const json& record) {
 }
 
 void merge_same_call(json& record, json other) {
-  if (count_sessions(other) > count_sessions(record)) std::swap(record, other);
+  const auto get_rank = [](const json& copy) {
+    return std::pair(count_sessions(copy), copy.value("is_complete", false));
+  };
+  if (get_rank(other) > get_rank(record)) std::swap(record, other);
   if (!other.contains("is_end_time_estimated") && record.erase("is_end_time_estimated") > 0)
     record["end_time"] = other.at("end_time");
 }

@@ -97,6 +97,9 @@ void print_record(std::ostream& output, const json& record) {
                {"FREEZES", "video_freeze_count"},
                {"FAILOVERS", "failover_count"}},
               receivers);
+  // Records of release 0.2.1 lack the field.
+  if (!record.value("is_complete", true) && record.at("omitted_sessions") == 0)
+    output << "\nSessions may be missing, because a relay of the call stopped or its reports have a gap.\n";
   if (sessions.empty()) return print_sentences(output, {}, "No relay reported a caller.");
   output << '\n';
   print_table(output,
