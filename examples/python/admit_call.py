@@ -6,28 +6,22 @@ import json
 import os
 import sys
 import time
-import urllib.error
 import urllib.parse
-import urllib.request
 from typing import Any
+
+from control_api import StatusError, send_api_request
 
 
 def admit_call(control_urls: list[str], token: str, call_id: str, participants: list[dict[str, Any]]) -> Any:
     """Returns the admitted call. A request without a decision is repeated, with the same call_id, on the next node."""
     last_error: OSError | None = None
     for url in control_urls * 5:
-        request = urllib.request.Request(
-            f"{url}/v1/calls/{urllib.parse.quote(call_id, safe='')}",
-            method="PUT",
-            headers={"Authorization": f"Bearer {token}"},
-            data=json.dumps({"participants": participants}).encode(),
-        )
         try:
-            with urllib.request.urlopen(request, timeout=3) as response:
-                return json.load(response)
+            return send_api_request(url, token, "PUT", f"/v1/calls/{urllib.parse.quote(call_id, safe='')}",
+                                    {"participants": participants})
         except OSError as error:
-            if isinstance(error, urllib.error.HTTPError) and error.code != 503:
-                sys.exit(f"refused with status {error.code}: {error.read().decode()}")
+            if isinstance(error, StatusError) and error.status != 503:
+                sys.exit(f"refused with {error}")
             last_error = error
         time.sleep(0.2)
     sys.exit(f"no control node gave a decision: {last_error}")

@@ -12,7 +12,6 @@ import tempfile
 import threading
 import time
 import urllib.parse
-import urllib.request
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -21,6 +20,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from operator import itemgetter
 from pathlib import Path
 from typing import Any
+
+from control_api import send_api_request
 
 EXAMPLE_DIRECTORY = Path(__file__).resolve().parent
 LONG_POLL_TIMEOUT_S = 20
@@ -44,11 +45,8 @@ class Backend(ThreadingHTTPServer):
         self.event_lock = threading.Lock()
 
     def call_control_api(self, path: str, body: Any = None) -> Any:
-        request = urllib.request.Request(self.cluster["control_urls"][0] + path, body and json.dumps(body).encode(),
-                                         {"Authorization": f"Bearer {self.cluster['api_token']}"},
-                                         method="PUT" if body else "GET")
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10) as response:
-            return json.load(response)
+        return send_api_request(self.cluster["control_urls"][0], self.cluster["api_token"], "PUT" if body else "GET",
+                                path, body, timeout_s=10)
 
     def fetch_ice_servers(self, call_id: str, index: int) -> Any:
         """The second PUT returns the same call."""

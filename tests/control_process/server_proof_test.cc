@@ -1,4 +1,6 @@
 // Without [tls], commands and relays send their tokens only to a server that has proved that it holds them.
+#include "runtime/http/server_proof.h"
+
 #include <fmt/format.h>
 
 #include "control_process/supervision_fixture.h"
@@ -59,6 +61,27 @@ TEST_F(ServerProofTest, ListenerThatForwardsTheChallengeGetsNoToken) {
   start_listener();
   EXPECT_FALSE(is_api_token_sent());
   EXPECT_FALSE(is_relay_token_sent());
+}
+
+TEST_F(ServerProofTest, DashboardCredentialOnlyReadsAndOnlyFromOneProcess) {
+  create_cluster();
+  const auto challenge =
+      nlohmann::json::parse(cluster_->send_request(2, "GET", "/dashboard/challenge").response.value().body);
+  const std::string credential =
+      compute_token_hmac(ControlCluster::kApiToken,
+                         fmt::format("wovenline dashboard credential\ncontrol-2\n{}", challenge.value("nonce", "")));
+  const auto has_status = [&](size_t node, const std::string& method, int status) {
+    return cluster_->get_client()
+        .fetch_response(cluster_->get_url(node), {method, "/v1/status", {{"Authorization", "Bearer " + credential}}},
+                        10s)
+        .has_status(status);
+  };
+  EXPECT_TRUE(has_status(2, "GET", 200));
+  EXPECT_TRUE(has_status(2, "DELETE", 401));
+  EXPECT_TRUE(has_status(0, "GET", 401));
+  cluster_->kill_node(2);
+  cluster_->start_node(2);
+  cluster_->wait_until("the new process refuses the credential", [&] { return has_status(2, "GET", 401); });
 }
 
 TEST_F(ServerProofTest, ProxyInAliasUrlsGetsTheTokens) {

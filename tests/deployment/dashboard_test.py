@@ -1,5 +1,6 @@
 """The dashboard in Chromium, with a made-up /v1/mesh of 320 relays. tests/cluster shows it a real mesh."""
 
+import hmac
 import http.server
 import itertools
 import json
@@ -8,7 +9,7 @@ import time
 import unittest
 
 from browser import Browser
-from process_test_case import SOURCE_DIRECTORY, ProcessTestCase
+from process_test_case import SOURCE_DIRECTORY, ProcessTestCase, wait_until
 
 REGIONS = ["<i>markup</i>"] + [f"region {index}" for index in range(1, 40)]
 TOKEN = "test+token"
@@ -40,10 +41,18 @@ def make_mesh(poll_count):
             "control_nodes": [{"name": "control-0", "state": "serving", "is_leader": True}]}
 
 
+def derive_credential(node_name, nonce):
+    return hmac.new(TOKEN.encode(), f"wovenline dashboard credential\n{node_name}\n{nonce}".encode(),
+                    "sha256").hexdigest()
+
+
 class MeshHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         status, content_type = 200, "application/json"
-        if self.path.startswith("/v1/calls/"):
+        self.server.authorizations.add(self.headers["Authorization"])
+        if self.path == "/dashboard/challenge":
+            body = json.dumps(self.server.challenge)
+        elif self.path.startswith("/v1/calls/"):
             status, body = 503, '{"error": {"message": "no leader"}}'
         elif self.path.endswith("%20"):
             body = '{"records": []}'
@@ -55,7 +64,7 @@ class MeshHandler(http.server.BaseHTTPRequestHandler):
             name = "dashboard.html" if self.path == "/dashboard" else self.path.rpartition("/")[2]
             content_type = "text/" + name.rpartition(".")[2].replace("js", "javascript")
             body = (SOURCE_DIRECTORY / "src/runtime/dashboard" / name).read_text()
-        elif self.headers["Authorization"] != f"Bearer {TOKEN}":
+        elif self.headers["Authorization"] != f"Bearer {derive_credential('control-0', '1')}":
             status, body = 401, '{"error": {"message": "bad token"}}'
         elif self.server.poll_count == self.server.max_poll_count:
             status, body = 503, '{"error": {"message": "node is down"}}'
@@ -76,6 +85,8 @@ class DashboardTest(ProcessTestCase):
         self.server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), MeshHandler))
         self.server.poll_count, self.server.max_poll_count = 0, max_poll_count
         self.server.last_relay_fields = {}
+        self.server.challenge = {"node": "control-0", "nonce": "1"}
+        self.server.authorizations = set()
         self.server.is_running = threading.Event()
         self.server.is_running.set()
         threading.Thread(target=self.server.serve_forever, daemon=True).start()
@@ -127,6 +138,20 @@ class DashboardTest(ProcessTestCase):
         browser.wait_for_text("#connection", "Updated at")
         self.assertEqual(browser.list_texts("#login"), [])
         self.assertNotIn("token", browser.current_url)
+
+    def test_a_server_that_replaces_the_node_gets_neither_the_token_nor_a_credential_for_another_node(self):
+        browser = self.open_dashboard(TOKEN)
+        browser.wait_for_text("#connection", "Updated at")
+        browser.refresh()
+        browser.wait_for_text("#connection", "Updated at")
+        self.assertNotIn(TOKEN, browser.execute_script("return JSON.stringify([sessionStorage, localStorage])"))
+        browser.get(f"{browser.current_url}#token={TOKEN}")
+        poll_count = self.server.poll_count
+        wait_until(lambda: self.server.poll_count > poll_count, "a poll with the token")
+        self.server.challenge = {"node": "control-1", "nonce": "2"}
+        browser.wait_for_text("#login", "refuses the token")
+        self.assertEqual(self.server.authorizations,
+                         {None} | {f"Bearer {derive_credential('control-0', nonce)}" for nonce in "12"})
 
     def test_old_data_is_marked_when_the_node_fails(self):
         browser = self.open_dashboard(TOKEN, max_poll_count=1)

@@ -1,11 +1,13 @@
 """Runs the examples as a user would: outside the checkout, against the installed library and `wovenline up`."""
 
+import http.server
 import json
 import os
 import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 import urllib.request
@@ -141,6 +143,30 @@ class ExamplesTest(unittest.TestCase):
             self.assertEqual(audio.getnframes(), 48000 * (2 + MEDIA_SECONDS))
             self.assertGreater(max(memoryview(audio.readframes(audio.getnframes())).cast("h")), 2000)
         self.assertTrue((self.directory / "0.y4m").read_bytes().startswith(b"YUV4MPEG2 W320 H180 "))
+
+    def test_backend_sends_no_token_to_a_server_without_a_proof(self):
+        authorizations = []
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self):
+                authorizations.append(self.headers["Authorization"])
+                self.send_response(200)
+                self.send_header("Content-Length", "0")
+                self.end_headers()
+
+            do_PUT = do_GET
+
+        server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        (self.directory / "cluster.json").write_text(
+            json.dumps({"control_urls": [f"http://127.0.0.1:{server.server_port}"], "api_token": "secret"}))
+        with self.assertRaises(subprocess.CalledProcessError) as failure:
+            self.run_command("python/admit_call.py", "cluster.json", "example", "a", "b", stderr=subprocess.PIPE)
+        self.assertEqual(set(authorizations), {None})
+        self.assertIn(b"is no control node", failure.exception.stderr)
 
     def test_python_caller_hears_a_static_c_echo(self):
         self.install_sdk()

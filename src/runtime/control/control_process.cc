@@ -10,6 +10,7 @@
 #include "runtime/control/node_status.h"
 #include "runtime/control/region_json.h"
 #include "runtime/control/request_forwarder.h"
+#include "runtime/dashboard/dashboard_credentials.h"
 #include "runtime/dashboard/dashboard_files.h"
 #include "runtime/http/server_proof.h"
 #include "runtime/operator/call_record_files.h"
@@ -144,7 +145,9 @@ class ControlNode {
       return {make_unauthorized_response("the nodes do not share a mesh key and an API token")};
     }
     if (!path.starts_with("/v1/")) return {};
-    if (has_token(request, config->api_tokens)) {
+    if (has_token(request, config->api_tokens) ||
+        (request.method == "GET" &&
+         has_token(request, dashboard_credentials_.derive_credentials(config->api_tokens)))) {
       return {.is_authenticated = true,
               .max_body_size = kMaxApiBodySize,
               .handler_timeout = path == kCallRecordsPath ? std::optional(kRecordSearchTimeout) : std::nullopt};
@@ -160,6 +163,7 @@ class ControlNode {
     if (path.starts_with("/internal/")) return handle_peer_request(std::move(request), respond);
     if (path.starts_with("/v1/")) return handle_api_request(std::move(request), std::move(respond));
     if (path == kServerProofPath && !config_.get_config()->tls) return respond(make_proof_response(request));
+    if (path == kDashboardChallengePath) return respond(dashboard_credentials_.make_challenge_response());
     if (auto file = find_dashboard_file(path)) return respond(std::move(*file));
     respond(make_health_response(path));
   }
@@ -242,6 +246,7 @@ class ControlNode {
   }
 
   LiveConfig config_;
+  DashboardCredentials dashboard_credentials_{config_.get_config()->name};
   WorkerPool workers_;
   // For listings and views of the mesh.
   WorkerPool read_workers_{1};

@@ -1,5 +1,5 @@
 // Polls GET /v1/mesh and draws it.
-import {fetchJson, getToken, watchToken} from "/dashboard/api.js";
+import {fetchJson, hasCredential, watchToken} from "/dashboard/api.js";
 import {lookUpCall} from "/dashboard/call_lookup.js";
 import {createElement, fillList, fillTable, findElement, formatCount, formatMilliseconds, formatPath, formatPercent, formatRate}
   from "/dashboard/elements.js";
@@ -236,7 +236,7 @@ async function pollMesh() {
   clearTimeout(pollTimer);
   // A new token starts a poll while an earlier one may be waiting, which then ends without effect.
   const pollIndex = ++pollCount;
-  if (getToken() === null) return showFailure("enter the API token");
+  if (!hasCredential()) return showFailure("enter the API token");
   try {
     const mesh = await fetchJson("/v1/mesh?details=false");
     if (pollIndex === pollCount) showMesh(mesh);

@@ -12,20 +12,27 @@ namespace wovenline {
 namespace {
 
 std::string compute_proof(std::string_view token, std::string_view nonce, std::string_view identity) {
-  const std::string message = fmt::format("wovenline server proof\n{}\n{}", identity, nonce);
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  if (HMAC(EVP_sha256(), token.data(), static_cast<int>(token.size()), to_bytes(message).data(), message.size(),
-           digest.data(), nullptr) == nullptr)
-    throw std::runtime_error("HMAC-SHA256 failed");
-  return fmt::format("{:02x}\n", fmt::join(digest, ""));
+  return compute_token_hmac(token, fmt::format("wovenline server proof\n{}\n{}", identity, nonce)) + '\n';
 }
 
 }  // namespace
 
+std::string compute_token_hmac(std::string_view token, std::string_view message) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  if (HMAC(EVP_sha256(), token.data(), static_cast<int>(token.size()), to_bytes(message).data(), message.size(),
+           digest.data(), nullptr) == nullptr)
+    throw std::runtime_error("HMAC-SHA256 failed");
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+std::string create_nonce() {
+  SystemEntropy entropy;
+  return fmt::format("{:016x}{:016x}", entropy.draw_integer(), entropy.draw_integer());
+}
+
 ServerChallenge create_server_challenge(std::string_view token, const std::vector<std::string>& identities,
                                         std::string error) {
-  SystemEntropy entropy;
-  const std::string nonce = fmt::format("{:016x}{:016x}", entropy.draw_integer(), entropy.draw_integer());
+  const std::string nonce = create_nonce();
   std::vector<std::string> valid_proofs;
   valid_proofs.reserve(identities.size());
   for (const std::string& identity : identities) valid_proofs.push_back(compute_proof(token, nonce, identity));

@@ -10,6 +10,11 @@ namespace wovenline {
 
 inline constexpr std::string_view kServerProofPath = "/proof";
 
+// The hexadecimal HMAC-SHA256 of message, with token as the key.
+std::string compute_token_hmac(std::string_view token, std::string_view message);
+// 128 random bits, in hexadecimal.
+std::string create_nonce();
+
 // Accepts a proof of token for any of identities, and otherwise fails with error.
 ServerChallenge create_server_challenge(std::string_view token, const std::vector<std::string>& identities,
                                         std::string error);

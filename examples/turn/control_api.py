@@ -1,0 +1,1 @@
+../python/control_api.py
