@@ -32,3 +32,20 @@ With both, 8 video calls on two relays at 6,000 packets a second in windows of 1
   The likely reason, not verified, is that callers leave within a second, so that fewer than four remain, and later return one by one. A limit on all hosts has not run on real processes.
 - It needs four callers, and sheds no audio. Duplicates of audio took 70% of the limit in the first case, which left no video.
 - Its steps are an eighth of a layer per second, and use no cost per level.
+
+## K590: random loss was taken for a limit
+
+Only loss at under 60% of the earlier rate refuted a limit. A relay with little or no video never gets there, so lasting random loss on all its links stopped
+its video and made it refuse calls until the loss ended. Now loss that stopping the video lowers by less than a third refutes it too, until that loss ends or grows by half.
+
+| Simulated, 6 calls with 300 kbit/s of video, seed 1 | cb43185 | Before | After |
+|---|---|---|---|
+| video0 on time at 10% loss on all links, % | 99.8 | 16.5, and 0 once settled | 91.4; 94.7 without this budget |
+| The same at 30% | 98.6 | Shed | 95.3 |
+| New calls refused, of 4, beside voice calls at 12% | 0 | 4 | 0 |
+
+Of seven scenarios with a true limit, five were unchanged on two seeds, and one lost 0.5 points of audio on one. The one with two relays a region kept 99.2 and 99.9% of its settled audio, against 100%,
+and 6 to 8% of video0, against 17 to 35%.
+
+Wrong guess: that a threshold above the 15% for which repair is designed would separate the two. Under a true limit the callers' links lose only 5 to 20%, and without
+the threshold of 8% settled audio fell to 53 to 93% in four scenarios. Two bursts of random loss within a minute still confirm a limit, which cost 40% of video1 for the next half minute.

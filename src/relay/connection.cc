@@ -76,7 +76,10 @@ LinkLossCounts Connection::take_loss_counts() {
   const bool had_outage = std::exchange(has_been_suspect_, false) && lost_count > 0;
   const bool is_lossy = had_outage || lost_count >= kMinHostLossFraction * total_count;
   if (total_count < kMinActiveCount) return {};
-  return {.active_count = 1, .lossy_count = is_lossy ? 1U : 0U};
+  return {.active_count = 1,
+          .lossy_count = is_lossy ? 1U : 0U,
+          .datagram_count = total_count,
+          .lost_datagram_count = lost_count};
 }
 
 }  // namespace wovenline

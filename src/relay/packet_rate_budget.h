@@ -16,10 +16,14 @@ inline constexpr double kMinHostLossFraction = 0.08;
 struct LinkLossCounts {
   uint32_t active_count = 0;
   uint32_t lossy_count = 0;
+  uint64_t datagram_count = 0;
+  uint64_t lost_datagram_count = 0;
 
   void add_counts(LinkLossCounts other) {
     active_count += other.active_count;
     lossy_count += other.lossy_count;
+    datagram_count += other.datagram_count;
+    lost_datagram_count += other.lost_datagram_count;
   }
 };
 
@@ -39,16 +43,19 @@ class PacketRateBudget {
   Priority get_limit() const { return limit_; }
 
  private:
+  bool is_refuted_by(const HostSample& sample, bool is_lossy) const;
   void adjust_limit(Instant now, double receive_rate);
 
   Priority limit_ = kNoPriorityLimit;
   // The receive rate at which the host dropped packets, and when it last did.
   std::optional<double> max_rate_;
   Instant loss_time_ = kDistantPast;
+  // The loss for which video was last shed, or which continued without video.
+  double loss_fraction_ = 0;
   // The first loss may have ended by itself, so video returns until a second one confirms max_rate_.
   bool is_confirmed_ = false;
   bool was_lossy_ = false;
-  // When loss last continued far below max_rate_.
+  // When a loss that does not depend on the rate was last seen.
   Instant refutation_time_ = kDistantPast;
 };
 

@@ -5,19 +5,23 @@
 namespace wovenline {
 namespace {
 
-// Audio takes 1,000 datagrams a second, and each video layer as many.
+// Audio takes 1,000 datagrams a second, and each video layer layer_rate.
 class PacketRateBudgetTest : public testing::Test {
  protected:
   // Returns the number of seconds in which the host dropped packets.
   int run_for(Duration duration, double host_rate, bool are_callers_lossy = false, bool are_trunks_lossy = false) {
     int excess_count = 0;
     for (const Instant end_time = now + duration; now < end_time; now += kHostLossInterval) {
-      const double rate = 1000.0 * budget.get_limit() / kRanksPerLayer;
+      const double rate = 1000 + layer_rate * (budget.get_limit() - kAllAudioLimit) / kRanksPerLayer;
       const bool has_excess = rate > host_rate;
       excess_count += has_excess ? 1 : 0;
-      budget.record_sample(now, {std::min(rate, host_rate),
-                                 {10, has_excess || are_callers_lossy ? 10U : 1U},
-                                 {2, has_excess || are_trunks_lossy ? 2U : 0U}});
+      const auto count_lost_datagrams = [&](bool has_random_loss) {
+        return static_cast<uint64_t>(1000 * std::max(1 - host_rate / rate, has_random_loss ? random_loss_fraction : 0));
+      };
+      budget.record_sample(
+          now, {std::min(rate, host_rate),
+                {10, has_excess || are_callers_lossy ? 10U : 1U, 1000, count_lost_datagrams(are_callers_lossy)},
+                {2, has_excess || are_trunks_lossy ? 2U : 0U, 1000, count_lost_datagrams(are_trunks_lossy)}});
     }
     return excess_count;
   }
@@ -25,6 +29,8 @@ class PacketRateBudgetTest : public testing::Test {
   static constexpr double kUnlimitedRate = 1e9;
   PacketRateBudget budget;
   Instant now;
+  double layer_rate = 1000;
+  double random_loss_fraction = 0.15;
 };
 
 TEST_F(PacketRateBudgetTest, StaysBelowAHostsLimitAndFollowsItsEnd) {
@@ -50,6 +56,30 @@ TEST_F(PacketRateBudgetTest, RestoresVideoIfTheLossDoesNotDependOnTheRate) {
   run_for(2s, kUnlimitedRate, true, true);
   EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
   run_for(50s, kUnlimitedRate, true, true);
+  EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
+}
+
+TEST_F(PacketRateBudgetTest, LastingRandomLossStopsVideoOfALowRateOnlyOnce) {
+  layer_rate = 50;
+  run_for(4s, kUnlimitedRate, true, true);
+  for (int second = 0; second < 300; ++second) {
+    ASSERT_EQ(budget.get_limit(), kNoPriorityLimit) << second;
+    run_for(1s, kUnlimitedRate, true, true);
+  }
+}
+
+TEST_F(PacketRateBudgetTest, FindsALimitThatBeginsDuringRandomLoss) {
+  run_for(10s, kUnlimitedRate, true, true);
+  run_for(2s, 2000, true, true);
+  EXPECT_EQ(budget.get_limit(), kAllAudioLimit);
+}
+
+TEST_F(PacketRateBudgetTest, RestoresVideoIfRandomLossFellByChanceWhenItStopped) {
+  layer_rate = 50;
+  random_loss_fraction = 0.3;
+  run_for(2s, kUnlimitedRate, true, true);
+  random_loss_fraction = 0.1;
+  run_for(65s, kUnlimitedRate, true, true);
   EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
 }
 

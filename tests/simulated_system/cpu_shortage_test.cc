@@ -181,6 +181,21 @@ windows = [{ name = "settled", from_s = 20, until_s = 30 }]
   expect_success(simulation.finish_run());
 }
 
+TEST(CpuShortage, RandomLossOnAllLinksOfAHostNeitherStopsVideoNorRefusesCalls) {
+  Simulation simulation(parse_scenario(R"(duration_s = 25
+regions = [{ name = "a" }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 20, loss_percent = 12 }]
+calls = [{ name = "lossy", count = 6, from = "a", to = "b", video_kbit_s = [300], access = { loss_percent = 12 } },
+         { name = "new", count = 1, from = "a", to = "b", start_s = 20 }]
+windows = [{ name = "settled", from_s = 10, until_s = 25 }]
+[expect]
+"calls.refused" = { max = 0 }
+"windows.settled.video0.on_time_percent" = { min = 98 })",
+                                       "test.toml"),
+                        1);
+  expect_success(simulation.finish_run());
+}
+
 TEST(CpuShortage, CallersOfAFailedRelaySpreadOverItsRegionAndReturnAfterItsRestart) {
   Simulation simulation(parse_scenario(R"(duration_s = 22
 warmup_s = 2
