@@ -2,8 +2,11 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/simulation.h"
+#include "support/temporary_directory.h"
 
 namespace wovenline {
 namespace {
@@ -31,6 +34,19 @@ windows = [{{ name = "settled", from_s = 8, until_s = 28 }}]
  private:
   nlohmann::json report_;
 };
+
+// Each flow loses the 2.3 s that expire in its sender's outage, and nothing in its receiver's.
+TEST_F(AccessLinkKindTest, DownlinkCarriesAudioDuringAnUplinkOutage) {
+  const TemporaryDirectory directory;
+  const std::string uplink_path = directory.get_path() / "uplink";
+  const std::string downlink_path = directory.get_path() / "downlink";
+  std::string uplink_trace;
+  for (int time_ms = 2600; time_ms <= 20'000; time_ms += 2) uplink_trace += fmt::format("{}\n", time_ms);
+  std::ofstream(uplink_path) << uplink_trace;
+  std::ofstream(downlink_path) << "2\n";
+  simulate_calls(fmt::format("delay_ms = 20, trace = '{}', reverse_trace = '{}'", uplink_path, downlink_path), "[]");
+  EXPECT_GE(get_field("/audio/min_flow_on_time_percent"), 87);
+}
 
 // K265.
 TEST_F(AccessLinkKindTest, LimitOnPacketsShedsVideoBeforeAudio) {

@@ -6,23 +6,42 @@
 #include "relay/worker_context.h"
 
 namespace wovenline {
+namespace {
+
+// Recorded cellular uplinks are silent for up to about 3 s while their downlink delivers.
+constexpr Duration kMaxUplinkOutage = 4s;
+
+}  // namespace
 
 bool CallerSession::deliver_packet(Packet& packet) {
   CallerLink& link = *selected_link_;
   link.prefetch_state();
-  if (!link.is_answering()) return false;
-  if (link.is_local() && link.intercept_packet(packet)) return true;
-  if (worker_.now - kDeliveryDeadline < reception_start_time_ && may_have_reached_predecessor(packet.header))
+  if (link.is_answering()) {
+    send_to_caller(packet);
     return true;
+  }
+  // The outage may be that of the uplink alone. The caller's other relays then do not hear it either.
+  if (link.role_ == PathRole::kActive && !is_video(packet.header.stream) && !link.is_local() &&
+      link.get_silence_duration() < kMaxUplinkOutage) {
+    Packet copy = packet;
+    send_to_caller(copy);
+  }
+  return false;
+}
+
+void CallerSession::send_to_caller(Packet& packet) {
+  CallerLink& link = *selected_link_;
+  if (link.is_local() && link.intercept_packet(packet)) return;
+  if (worker_.now - kDeliveryDeadline < reception_start_time_ && may_have_reached_predecessor(packet.header)) return;
   if (link.role_ <= PathRole::kBackground && has_congested_trunk_to(caller_relays_)) {
     // This path may cross the congested link, and bypasses its shedding.
     worker_.increment_counter(RelayCounter::kShedPackets);
-    return true;
+    return;
   }
   PacketHeader& header = packet.header;
   if (header.stream == Stream::kAudio && !recent_audio_.record_packet(worker_.now, header)) {
     // The header alone tells the caller that this ingress delivers too.
-    if (!recent_audio_.has_several_ingresses(worker_.now)) return true;
+    if (!recent_audio_.has_several_ingresses(worker_.now)) return;
     packet.body = {};
   }
   // By this session's rank, so that both directions of a call are shed together.
@@ -32,7 +51,7 @@ bool CallerSession::deliver_packet(Packet& packet) {
                          service_.is_call_shed(),
                      "a caller whose audio is shed for CPU has been told");
     worker_.increment_counter(RelayCounter::kShedPackets);
-    return true;
+    return;
   }
   // The downlink's delay and the width of the caller's clock bound add up to one round trip.
   header.delay_ahead = std::max(link.round_trip_time_ - heartbeat_.clock_savings, 0us) + kClockErrorAllowance;
@@ -58,7 +77,6 @@ bool CallerSession::deliver_packet(Packet& packet) {
     service.video_expiry_counter = link.link_.get_video_expiry_counter();
     update_service(service);
   }
-  return true;
 }
 
 // The wait must leave time for two retransmissions.

@@ -128,6 +128,7 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   Instant audio_policing_time_ = kDistantPast;
 
   // caller_downlink.cc
+  void send_to_caller(Packet& packet);
   bool may_defer_media(const PacketHeader& header, const MessageOptions& options) const;
   void update_access_policy(CallerLink& link, const CallerHeartbeat& heartbeat);
 
