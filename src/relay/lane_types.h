@@ -5,8 +5,8 @@
 #include <bitset>
 #include <map>
 
+#include "relay/lane_path_selector.h"
 #include "relay/relay_config.h"
-#include "relay/trunk_address_policy.h"
 #include "wire/message_fields.h"
 #include "wire/relay_contact.h"
 
