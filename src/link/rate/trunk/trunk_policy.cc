@@ -97,7 +97,7 @@ constexpr Duration kMaxEssentialParityDelay = 12ms;
 // Up to this loss, a duplicate on another route replaces redundancy. Audio stays at 98% even if that is shed.
 constexpr double kMaxDuplicateCoveredLoss = 0.02;
 // What the repair of audio assumes before an expected overflow.
-constexpr double kExpectedOverflowLoss = 0.15;
+constexpr double kExpectedOverflowLoss = 0.25;
 constexpr Duration kExpectedRoundTripRise = 150ms;
 // Audio with this share of a bottleneck has room for no duplicates, and for only the most valuable copies.
 constexpr double kMinConstrainedAudioShare = 0.2;
@@ -339,8 +339,8 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
                              rate.priority_limit >= kOriginalAudioLimit;
   if (!conditions.allows_copies) conditions.max_audio_redundancy = 0;
   // Parity needs small datagrams, whose headers would displace a fifth of the calls on a link that sheds audio.
-  if (is_paced && tuning_.parity_mode == ParityMode::kBlock && rate.priority_limit >= kOriginalAudioLimit &&
-      allows_redundancy() && !exceeds_audio_share(kMaxParityAudioShare)) {
+  if ((is_paced || allocation_.expects_overflow) && tuning_.parity_mode == ParityMode::kBlock &&
+      rate.priority_limit >= kOriginalAudioLimit && allows_redundancy() && !exceeds_audio_share(kMaxParityAudioShare)) {
     conditions.audio_parity_loss_fraction = std::min(conditions.audio_loss_fraction, kMaxAudioParityLoss);
   }
   repair_.set_conditions(conditions);
