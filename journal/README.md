@@ -1,7 +1,7 @@
 # Design decisions
 
 Each entry has the problem, the options with their figures, and what failed. Older entries describe designs that newer ones replaced.
-Single bugs are in [bugs/](bugs/).
+Single bugs are in [bugs/](bugs/). A hash that is not in the history names a draft of release 0.3.0; the series from a8dfa972 to 72c126b7 holds the sum of those drafts.
 
 ## Wire and keys
 
@@ -124,6 +124,7 @@ Single bugs are in [bugs/](bugs/).
 - [How the checker records a run](checker-record.md)
 - [The lab against the scenario format](scenario-conformance.md)
 - [Scenarios on several machines](several-machines.md)
+- [Release 0.3.0 on real machines](scale-on-real-machines.md)
 
 ## Measurements and reviews
 
