@@ -134,6 +134,25 @@ TEST(PromiseChecks, UnrelatedEventsHideNeitherAGapNorTheLossBetweenThem) {
   EXPECT_THAT(check_without_audio(event, {10s, 10080ms}), IsEmpty());
 }
 
+TEST(PromiseChecks, ExcuseAGapUnderAPacketLimitOnlyIfTheAudioExceedsIt) {
+  const auto check_with_limit = [](const std::string& packet_rate) {
+    return check_without_audio(
+        R"({ at_s = 2, action = "limit_packets", target = "*", packets_per_second = )" + packet_rate + " }", {9s, 11s});
+  };
+  EXPECT_THAT(check_with_limit("1000"), testing::Contains(Field(&BrokenPromise::kind, "audio_gap")));
+  EXPECT_THAT(check_with_limit("200"), IsEmpty());
+}
+
+TEST(PromiseChecks, ExcuseAGapOnATraceOnlyNearItsOutages) {
+  const std::string event = R"({ at_s = 0, action = "set_access", group = "main", trace_model = "wifi")";
+  EXPECT_THAT(check_without_audio(event + " }", {}), IsEmpty());
+  EXPECT_THAT(check_without_audio(event + " }", {1s, 19s}),
+              testing::Contains(Field(&BrokenPromise::kind, "audio_gap")));
+  ExcuseCounts excuses;
+  EXPECT_THAT(check_without_audio(event + ", outages_per_minute = 3 }", {}, &excuses), IsEmpty());
+  EXPECT_GT(excuses.pathless_gap_count, 0);
+}
+
 TEST(PromiseChecks, CountTheGapsAndWindowsThatTheyExcuse) {
   ExcuseCounts excuses;
   const std::string outage = R"({ at_s = 7, until_s = 9, action = "set_access", group = "main", loss_percent = 100 })";

@@ -1,5 +1,9 @@
 #include "lab/simulator/search/path_oracle.h"
 
+#include <cmath>
+#include <utility>
+
+#include "lab/network/network_model.h"
 #include "relay/relay_config.h"
 #include "wire/route.h"
 
@@ -11,14 +15,15 @@ constexpr DataRate kAudioFlowRate = DataRate::from_kbit_s(200);
 constexpr double kAudioFlowPacketRate = 150;
 // What the probes and updates between the relays of two small regions may use.
 constexpr DataRate kControlRate = DataRate::from_kbit_s(200);
+constexpr double kControlPacketRate = 200;
+// A trace carries audio while each span of this length has room for kAudioFlowRate, so audio waits at most as long.
+constexpr Duration kMaxTraceDelay = 100ms;
 // The smallest MTU that the product supports: that which every IPv4 host must accept.
 constexpr uint32_t kMinSupportedMtu = 576;
 // A relay that had too little CPU restores its calls within this time.
 constexpr Duration kCpuRecoveryTime = 2s;
 
 bool meets_requirement(const LinkConditions& conditions, const PathRequirement& requirement, DataRate needed_rate) {
-  // The oracle cannot tell when such a link carries the audio.
-  if (conditions.trace) return false;
   if (conditions.udp_packet_limit && conditions.udp_packet_limit->packets_per_second < kAudioFlowPacketRate)
     return false;
   return conditions.udp_capacity.value_or(needed_rate) >= needed_rate &&
@@ -39,10 +44,23 @@ Duration find_drain_deadline(const Scenario& scenario, const Event& drain, Relay
   return start_time + RelayConfig{}.drain_timeout;
 }
 
+void subtract_span(std::vector<TimeSpan>& spans, const TimeSpan& removed_span) {
+  for (const TimeSpan& span : std::exchange(spans, {})) {
+    for (const TimeSpan& part : {TimeSpan{span.start, removed_span.start}, TimeSpan{removed_span.end, span.end}}) {
+      if (span.overlaps_with(part)) spans.push_back(span.intersect_with(part));
+    }
+  }
+}
+
 }  // namespace
 
 PathOracle::PathOracle(const Scenario& scenario, const CallPlan& plan)
-    : scenario_(scenario), plan_(plan), timeline_(scenario, scenario.events), network_(timeline_), change_times_{0us} {
+    : scenario_(scenario),
+      plan_(plan),
+      timeline_(scenario, scenario.events),
+      network_(timeline_),
+      change_times_{0us},
+      host_packet_rate_(kControlPacketRate) {
   for (const Event& event : scenario.events) {
     change_times_.push_back(event.start_time);
     if (event.end_time) change_times_.push_back(*event.end_time);
@@ -59,6 +77,8 @@ PathOracle::PathOracle(const Scenario& scenario, const CallPlan& plan)
   for (const CallGroup& group : scenario.groups) {
     // Both flows of a call within one region cross a link in each direction if its callers attach next door.
     total_audio_rate_ += kAudioFlowRate * (group.count * (group.from.region == group.to.region ? 2 : 1));
+    // Both flows of each call enter and leave the host.
+    host_packet_rate_ += 4 * kAudioFlowPacketRate * group.count;
   }
 }
 
@@ -75,14 +95,41 @@ std::vector<TimeSpan> PathOracle::list_spans_with_path(CallerIndex sender, const
     });
     if (start_time != start_times.end()) spans.push_back({*start_time, epoch.end});
   }
+  for (const CallerIndex caller : {sender, get_peer_index(sender)})
+    remove_trace_outages(get_caller_endpoint(plan_, caller), spans);
   return spans;
+}
+
+void PathOracle::remove_trace_outages(const Endpoint& caller, std::vector<TimeSpan>& spans) {
+  const auto needed_count =
+      static_cast<int64_t>(std::ceil(kAudioFlowRate.get_bytes_in(kMaxTraceDelay) / DeliveryTrace::kOpportunitySize));
+  for (size_t epoch_index = 0; epoch_index + 1 < change_times_.size(); ++epoch_index) {
+    const TimeSpan epoch{epoch_index == 0 ? -scenario_.warmup : change_times_[epoch_index],
+                         change_times_[epoch_index + 1]};
+    for (const LinkDirection direction : {LinkDirection::kForward, LinkDirection::kReverse}) {
+      const LinkConditions& conditions =
+          network_.get_state(change_times_[epoch_index]).get_access_conditions(caller, direction);
+      if (!conditions.trace) continue;
+      const Duration offset = get_trace_offset(scenario_.seed, caller, conditions);
+      const auto get_time = [&](int64_t index) { return conditions.trace->get_opportunity_time(index) - offset; };
+      for (int64_t index = conditions.trace->find_opportunity(epoch.start + offset) - needed_count;
+           get_time(index) < epoch.end; ++index) {
+        const TimeSpan wait{get_time(index), get_time(index + needed_count)};
+        if (wait.get_length() <= kMaxTraceDelay) continue;
+        const TimeSpan outage = wait.intersect_with(epoch);
+        subtract_span(spans, {outage.start, outage.end + kSettlingTime});
+      }
+    }
+  }
 }
 
 bool PathOracle::is_relay_working(RelayIndex relay, const TimeSpan& span) const {
   return std::none_of(scenario_.events.begin(), scenario_.events.end(), [&](const Event& event) {
+    const bool limits_audio =
+        event.action == EventAction::kLimitPackets && event.packet_limit.packets_per_second < host_packet_rate_;
     if (event.action != EventAction::kKill && event.action != EventAction::kPause &&
-        event.action != EventAction::kDrain && event.action != EventAction::kBlackHole &&
-        event.action != EventAction::kLimitPackets && !event.is_cpu_event()) {
+        event.action != EventAction::kDrain && event.action != EventAction::kBlackHole && !limits_audio &&
+        !event.is_cpu_event()) {
       return false;
     }
     // A drained relay restarts only after it has exited.
@@ -119,6 +166,8 @@ std::optional<Duration> PathOracle::find_hop_cost(const Endpoint& source, const 
                                       : state.get_access_conditions(to, LinkDirection::kReverse);
         if (!meets_requirement(conditions, requirement, kAudioFlowRate)) return std::nullopt;
         delay += conditions.delay + conditions.jitter + conditions.batch_interval;
+        // The clock bounds come from the datagrams that have not waited.
+        if (conditions.trace && is_forward) cost += kMaxTraceDelay;
       }
       // Acknowledgements must come back within the deadline too, or the hop cannot be told from a dead one.
       if (delay > requirement.max_delay) return std::nullopt;

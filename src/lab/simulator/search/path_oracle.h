@@ -26,6 +26,9 @@ class PathOracle {
 
  private:
   bool has_path(CallerIndex sender, const PathRequirement& requirement, const TimeSpan& span);
+  // Removes from spans each time at which a trace of caller's link is too slow for audio, and the kSettlingTime after
+  // it.
+  void remove_trace_outages(const Endpoint& caller, std::vector<TimeSpan>& spans);
   bool is_relay_working(RelayIndex relay, const TimeSpan& span) const;
   // The largest cost at any of times; nullopt if the hop fails requirement at one of them.
   std::optional<Duration> find_hop_cost(const Endpoint& source, const Endpoint& destination,
@@ -38,6 +41,8 @@ class PathOracle {
   // Ascending, from zero to the scenario's duration.
   std::vector<Duration> change_times_;
   DataRate total_audio_rate_;
+  // What a host receives and sends per second if it carries the audio of all calls.
+  double host_packet_rate_;
 };
 
 }  // namespace wovenline
