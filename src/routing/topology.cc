@@ -34,6 +34,12 @@ Duration Topology::get_region_delay(RelayId from, RelayId to) const {
   return from_region == to_region || links.usable_link_count == 0 ? 0us : from_milliseconds(links.min_delay_ms);
 }
 
+float Topology::get_region_loss_percent(RelayId from, RelayId to) const {
+  const RegionSlot from_region = get_directory().find_region(from);
+  const RegionSlot to_region = get_directory().find_region(to);
+  return from_region == to_region ? 0 : get_region_graph().get_link(from_region, to_region).get_loss_percent();
+}
+
 bool Topology::crosses_full_region_pair(const Route& route) const {
   return std::adjacent_find(route.begin(), route.end(), [&](RelayId from, RelayId to) {
            const RegionSlot from_region = directory_->find_region(from);

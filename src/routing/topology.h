@@ -36,6 +36,8 @@ class Topology {
 
   // The least delay from the region of one relay to that of another; zero if they are equal or have no link.
   Duration get_region_delay(RelayId from, RelayId to) const;
+  // The mean loss of the links from the region of one relay to that of another; zero if they are equal or have no link.
+  float get_region_loss_percent(RelayId from, RelayId to) const;
   // True if a hop of route joins two regions whose links are full, so that any further packet displaces another.
   bool crosses_full_region_pair(const Route& route) const;
   // True if usable links, any number of them, lead from the owner to relay.

@@ -69,9 +69,8 @@ struct AccessPath {
   // kValid from the handshake on, unless the link is suspect or the relay is a black hole. The estimate holds the round
   // trip and the loss of the worse direction.
   PathValidator validator{kLinkTimeouts};
-  // Both cover many seconds, in which an idle link has enough datagrams.
+  // Covers many seconds, in which an idle link has enough datagrams.
   Duration min_round_trip_time{};
-  double mean_loss_fraction = 0;
   // kNever without a queue.
   Instant queue_start_time = kNever;
   Duration queue_delay{};
@@ -96,6 +95,7 @@ struct AccessPath {
   bool has_route = true;
   bool is_overloaded = false;
   bool invites_caller = false;
+  uint8_t region_loss_percent = 0;
 
   bool is_valid() const { return validator.is_valid(); }
   bool has_link() const { return receive_time != kDistantPast; }

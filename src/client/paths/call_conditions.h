@@ -35,8 +35,6 @@ struct CallConditions {
   bool has_room_for_duplicates = true;
   // All paths of the selected network have recently been silent together, and have returned.
   bool expects_stalls = false;
-  // That holds for either caller, or the call has just started.
-  bool may_be_stalled = false;
   // A trunk sheds. The link to a remote relay may cross the same bottleneck.
   bool is_mesh_congested = false;
   // The selected route crosses a bottleneck that so few calls share that they may bypass it.

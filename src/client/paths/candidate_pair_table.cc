@@ -183,9 +183,9 @@ void CandidatePairTable::recover_route() {
   const bool is_proven = has_audio(best) || now_ - replacement_.start_time >= kPairTimeouts.evidence_lifetime;
   // The first receipt of a new selection takes a round trip.
   const Instant receipt_time = selection_time_ + 2 * best.route->validator.get_estimate().delay;
-  // After an outage of either caller's link or a late start, the selected route needs longer than an unused one to
-  // become valid.
-  const Instant recovery_time = selected_.route->has_receipt && conditions_.may_be_stalled
+  // After an outage that all pairs have shared, the selected route needs longer than an unused one to become valid,
+  // because its receipt shows the losses.
+  const Instant recovery_time = selected_.route->has_receipt || conditions_.expects_stalls
                                     ? replacement_.start_time + kDeliveryDeadline
                                     : kDistantPast;
   const bool has_failed = now_ - std::max({outage_start_time_, receipt_time, recovery_time}) >= kSlowPromotionDelay ||

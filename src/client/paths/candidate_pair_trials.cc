@@ -30,6 +30,8 @@ bool has_room(const AccessPath& path, bool is_route_narrow) {
 }
 
 bool is_faster(const AccessPath& path, const AccessPath& other) {
+  // The round trip of other may date from a stall that has ended.
+  if (!other.is_remote && other.acknowledged_time < path.validator.get_state_time()) return false;
   // A queue on the caller's own link would have delayed the later datagram too.
   return path.get_round_trip_time() + kMinLinkDelayGain < other.get_round_trip_time() &&
          (other.queue_start_time == kNever ||

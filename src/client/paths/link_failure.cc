@@ -15,8 +15,8 @@ constexpr Duration kPromotionDelay = 45ms;
 constexpr Duration kMaxRecoverableSilence = 230ms;
 // The silence that precedes the first probe of the standbys.
 constexpr Duration kDetectionTime = 70ms;
-// One loss among the recent datagrams of an idle link, and a detour that makes two replayed packets late.
-constexpr double kMaxAddedLossFraction = 0.02;
+// A loss that costs a replay about one packet on its way to a remote relay and back, and a detour that makes two late.
+constexpr int kMaxAddedLossPercent = 5;
 constexpr Duration kMaxAddedRoundTripTime = 40ms;
 
 }  // namespace
@@ -69,7 +69,7 @@ const AccessPath& LinkFailure::choose_first_path(const PathList& alternatives) c
     const bool is_speculative = !has_answered(*path);
     // A narrow link has room for one speculative path only, which should survive the loss of the region too.
     const bool covers_region = is_speculative && !conditions_.has_spare_rate && path->region != failing_.region &&
-                               path->mean_loss_fraction < failing_.mean_loss_fraction + kMaxAddedLossFraction &&
+                               path->region_loss_percent < kMaxAddedLossPercent &&
                                path->min_round_trip_time < failing_.min_round_trip_time + kMaxAddedRoundTripTime;
     // A radio fails more often than a relay, and the peer need not follow a change of network.
     const bool changes_only_network =

@@ -8,6 +8,9 @@ constexpr Duration kMinReturnDelay = 1s;
 constexpr Duration kMaxReturnDelay = 5s;
 // The mesh's own probes have found a black hole after this long.
 constexpr Duration kAvoidanceTime = 1500ms;
+// What a replay takes longer than the originals on narrow links: the transmission of its larger datagrams on both
+// callers' links, and the detour to a standby.
+constexpr Duration kNarrowReplayDelay = 65ms;
 
 }  // namespace
 
@@ -120,7 +123,7 @@ bool PacketRouter::update_plan() {
   if (plan.replay_start_time == kNever) return has_sent;
   const AudioWindow* loss = peer_.get_reported_loss();
   // On a narrow link, packets that turn out late would delay the others.
-  const Instant departure_time = context_.now + (conditions_.is_narrow ? kDeferralLimit : 0ms);
+  const Instant departure_time = context_.now + (conditions_.is_narrow ? kNarrowReplayDelay : 0ms);
   for (const CandidatePair& pair : {plan.original, plan.duplicate.value_or(plan.original)}) {
     if (!attachments_.find_connection(pair.path_id)->get_path().has_link()) continue;
     history_.visit_unsent_packets(
@@ -182,6 +185,10 @@ void PacketRouter::fill_report(PeerReport& report) const {
                        attachments_.get_primary()->get_state().service.route_layer_count == 0 &&
                        !conditions_.is_route_narrow;
   report.access_state = is_shed ? AccessState::kCongested : recovery_.get_access_state();
+  // If this report arrives although no relay is heard, the downlink has stalled, and no move of the peer would help.
+  if (report.access_state == AccessState::kClear &&
+      std::ranges::none_of(attachments_.list_paths(), &AccessPath::is_valid))
+    report.access_state = AccessState::kUncertain;
   const SendPlan& plan = table_.get_send_plan();
   report.egresses = {plan.selected.egress};
   if (plan.second_egress != kNoRelay && plan.second_egress != plan.selected.egress)

@@ -18,6 +18,8 @@ constexpr Duration kMaxFallbackTime = 750ms;
 constexpr Duration kStandbyTlsDelay = 2s;
 // Leaves time for a dial and the delay of a return within 15 s of a relay's restart at a new address.
 constexpr Duration kListRequestInterval = 3s;
+// Three heartbeats of a background path.
+constexpr Duration kMinStandbyQueueTime = 6s;
 
 }  // namespace
 
@@ -95,7 +97,10 @@ bool PathDialler::covers_relay(const RelayConnection& connection) const {
   const AccessPath& path = connection.get_path();
   if (path.is_valid()) {
     const bool is_carrier_congested = demand_.selected != nullptr && demand_.selected->get_path().is_congested();
-    return !path.cost.is_closing && (!path.is_behind_full_link() || is_carrier_congested);
+    // The peer's ticket names this standby too, so a whole call does not replace it for one delayed heartbeat.
+    const bool may_be_transient = !demand_.is_recovering && !demand_.is_searching && &connection != demand_.selected &&
+                                  context_.now - path.queue_start_time < kMinStandbyQueueTime;
+    return !path.cost.is_closing && (!path.is_behind_full_link() || is_carrier_congested || may_be_transient);
   }
   // Without any relay there is no audio that further dials could harm.
   return !demand_.is_searching ||
@@ -244,10 +249,13 @@ bool PathDialler::check_failure(const RelayConnection& connection) {
       has_path([&](const AccessPath& path) { return path.relay == failed.relay && path.is_valid(); });
   // The dial of another carrier to a relay that works continues for as long as it is needed.
   if (is_relay_alive && !failed.has_link()) return false;
-  // A stalled radio, or TCP, still holds the audio of its links.
+  // A stalled radio, or TCP, still holds the audio of its links. They return in any order.
   const bool is_stalled = failed.has_link() && !failed.is_black_hole && !has_path([&](const AccessPath& path) {
-                            return path.carrier.network_id == failed.carrier.network_id && path.is_valid();
+                            return path.carrier.network_id == failed.carrier.network_id && path.is_valid() &&
+                                   context_.now - path.validator.get_state_time() >= kDialTimeout;
                           });
+  // The downlink may deliver throughout an outage of the uplink.
+  if (is_stalled && context_.now - failed.audio_time < kDialTimeout) return false;
   const bool is_slow = connection.get_role() <= PathRole::kBackground;
   if ((is_stalled || is_slow) && connection.get_outage_duration() < kSessionTimeout) return false;
   if (!is_relay_alive) find_relay(failed.relay)->validator.record_failure(context_.now);

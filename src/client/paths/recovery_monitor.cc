@@ -195,7 +195,6 @@ CallConditions RecoveryMonitor::get_conditions() const {
           .has_room_for_duplicates = (primary->get_path().is_remote || !primary->get_last_mile().is_minimal()) &&
                                      peer_spare_rate.value_or(audio_rate) >= audio_rate,
           .expects_stalls = context_.now - stall_time_ < kStallMemory,
-          .may_be_stalled = may_be_stalled() || (peer_.has_received_from_peer() && !peer_.is_call_settled()),
           .is_mesh_congested = context_.now - trunk_congestion_time_ < kLongHoldTime,
           .is_route_narrow = notice.allows_bypass || (peer_.is_report_fresh() && peer_.get_report().is_route_narrow),
           .is_route_suspect = notice.service.route_suspect || notice.routes_to_standby,

@@ -177,7 +177,6 @@ void RelayConnection::measure_link() {
     estimate_.loss_fraction = std::max(estimate_.loss_fraction, link_->get_statistics().recent_loss_fraction);
   path_.queue_start_time = meter_.get_queue_start_time();
   path_.min_round_trip_time = meter_.get_min_round_trip_time();
-  path_.mean_loss_fraction = meter_.get_mean_loss_fraction();
   path_.queue_delay = meter_.get_queue_delay();
   update_path();
 }
@@ -198,6 +197,7 @@ void RelayConnection::update_path() {
   path_.has_route = state_.service.has_route;
   path_.is_overloaded = state_.service.relay_overloaded;
   path_.invites_caller = state_.invites_caller;
+  path_.region_loss_percent = state_.region_loss_percent;
   if (link_->is_suspect() || path_.is_black_hole) {
     path_.validator.record_doubt(now);
   } else {
@@ -211,7 +211,7 @@ void RelayConnection::update_path() {
   // Bare acknowledgements and a lossy link's audio arrive too irregularly, and a minimal link has no room for false
   // alarms.
   if (path_.receive_time - path_.audio_time < kMaxAckDelay && oldest_time != kNever && !path_.is_overloaded &&
-      !get_last_mile().is_minimal() && path_.mean_loss_fraction < kHighLossFraction / 2) {
+      !get_last_mile().is_minimal() && meter_.get_mean_loss_fraction() < kHighLossFraction / 2) {
     silence_start_time_ = std::max(path_.receive_time, oldest_time + path_.get_round_trip_time() - kMaxAckDelay);
     silence_time_ = silence_start_time_ + path_.usual_silence;
   }
@@ -349,7 +349,8 @@ void RelayConnection::send_hello(DatagramSink& sink) {
   ++hello_count_;
   // The repeated hellos of a search alone would fill a narrow link, or the queue of a stalled radio.
   const bool lacks_room =
-      !primary_ && (get_last_mile().is_narrow() || network_.silence.get_usual_silence(context_.now) > kMinStallSilence);
+      !primary_ && (get_last_mile().is_narrow() || get_last_mile().get_state(context_.now) == LastMileState::kStalled ||
+                    network_.silence.get_usual_silence(context_.now) > kMinStallSilence);
   // TCP repeats a hello itself, so another is needed only if the connection has failed.
   const Duration interval = std::clamp(get_outage_duration() / 5,
                                        kMinHelloInterval * (lacks_room   ? 4

@@ -86,14 +86,12 @@ void CallerSession::update_service(const ServiceState& service) {
 
 void CallerSession::send_state(CallerLink& link, uint32_t heartbeat_sequence) {
   link.has_announced_overload_ = service_.relay_overloaded;
-  const double loss_fraction = link.link_.get_statistics().recent_loss_fraction;
   RelayNotice state{
       .sequence = ++link.notice_sequence_,
       .service = service_,
       .route_delay = route_delay_,
       .route_length = static_cast<uint8_t>(route_.size()),
       .downlink_kbit_s = static_cast<uint32_t>(link.get_policy().get_capacity().value_or(DataRate()).to_kbit_s()),
-      .downlink_loss_percent = static_cast<uint8_t>(100 * loss_fraction),
       .allows_bypass = allows_bypass_,
       .has_policed_audio = worker_.now - audio_policing_time_ < kPolicingMemory,
       .invites_caller = is_invited(),
@@ -101,6 +99,10 @@ void CallerSession::send_state(CallerLink& link, uint32_t heartbeat_sequence) {
   const Directory& directory = worker_.topology->get_directory();
   state.is_peer_region_unreachable =
       state.routes_to_standby && directory.find_region(route_.back()) != directory.find_region(peer_relays_.front());
+  if (!is_primary() && !caller_relays_.empty()) {
+    state.region_loss_percent = static_cast<uint8_t>(
+        worker_.topology->get_region_loss_percent(worker_.shared.config.self.id, caller_relays_.front()));
+  }
   add_clock_reading(state, heartbeat_sequence);
   link.send_message(state);
 }
