@@ -13,7 +13,7 @@ constexpr double kRestoreUtilization = 0.9;
 constexpr double kMaxInvitingUtilization = 0.7;
 // Below this, a long queue is the result of a stall, and the worker can afford the probes and duplicates of all its
 // callers. Announcing an overload would only delay their failover if it crashed next.
-constexpr double kMinOverloadUtilization = 0.2;
+constexpr double kMinOverloadUtilization = 0.1;
 // Audio survives this queue on each of two relays. The demand may exceed the supply by what would take the queue there
 // within kQueueHorizon, which is about the time that senders need to stop.
 constexpr Duration kMaxQueueDelay = 100ms;

@@ -94,6 +94,8 @@ std::optional<CandidatePairTable::Motive> CandidatePairTable::find_motive(const 
       (route->egress != plan_.selected.egress && route->egress != egresses_.front() && !is_likely_valid(candidate)) ||
       (route != selected_.route && now_ < route->validator.get_retry_time()))
     return std::nullopt;
+  // The peer detaches from a relay soon after it has withdrawn it.
+  if (!egresses_.contains(route->egress) && current.cost.is_closing) return std::nullopt;
   if (current.cost.is_closing) return Motive::kCost;
   if (path->is_overloaded || path->doubt_time != kNever) return std::nullopt;
   // The callers of a local call change their relay together, so that the call crosses no trunk meanwhile.
@@ -152,10 +154,12 @@ void CandidatePairTable::continue_trial() {
   const Motive motive = trial_->motive;
   // The peer has changed its preference.
   if (motive == Motive::kCost && get_cost(*candidate) >= get_cost(selected_)) return trial_.reset();
-  // Without receipts, a link that closes or is impaired is left on the evidence of the links alone.
+  // Without receipts, a link that closes or is impaired is left on the evidence of the links alone. A new
+  // selection has had no time for its first receipt.
+  const bool trusts_links =
+      motive == Motive::kLink || (current.cost.is_closing && now_ - selection_time_ >= kObservationTime);
   const bool needs_receipt =
-      candidate->route != selected_.route &&
-      (selected_.is_valid() || replacement_.pair.path_id != 0 || (!current.cost.is_closing && motive != Motive::kLink));
+      candidate->route != selected_.route && (selected_.is_valid() || replacement_.pair.path_id != 0 || !trusts_links);
   const bool is_delivering = needs_receipt ? candidate->is_valid() : path.is_valid();
   bool has_failed = !is_delivering && (trial_->duplicate_start_time != kNever ||
                                        now_ - trial_->start_time > kLinkTimeouts.failure_timeout);

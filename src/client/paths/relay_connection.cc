@@ -349,8 +349,7 @@ void RelayConnection::send_hello(DatagramSink& sink) {
   ++hello_count_;
   // The repeated hellos of a search alone would fill a narrow link, or the queue of a stalled radio.
   const bool lacks_room =
-      !primary_ && (get_last_mile().is_narrow() || get_last_mile().get_state(context_.now) == LastMileState::kStalled ||
-                    network_.silence.get_usual_silence(context_.now) > kMinStallSilence);
+      !primary_ && (get_last_mile().is_narrow() || network_.silence.get_usual_silence(context_.now) > kMinStallSilence);
   // TCP repeats a hello itself, so another is needed only if the connection has failed.
   const Duration interval = std::clamp(get_outage_duration() / 5,
                                        kMinHelloInterval * (lacks_room   ? 4
