@@ -43,8 +43,10 @@ void CandidatePairTable::follow_egresses(const AttachmentList& egresses) {
   if (egresses.empty()) return;
   const AttachmentList previous = std::exchange(egresses_, egresses);
   const RelayId egress = plan_.selected.egress;
-  const bool is_withdrawn =
-      !egresses.contains(egress) && (previous.contains(egress) || (!is_selected_valid() && previous != egresses));
+  // The peer lists a selected egress within a round trip, unless it is about to detach from it.
+  const bool is_declined =
+      is_selected_valid() ? now_ - selection_time_ > kPairTimeouts.evidence_lifetime : previous != egresses;
+  const bool is_withdrawn = !egresses.contains(egress) && (previous.contains(egress) || is_declined);
   // The peer may have left its primary for the fault that this direction has too.
   const bool is_abandoned = !is_selected_valid() && previous.front() == egress && egresses.front() != egress;
   if (!is_withdrawn && !is_abandoned && !previous.empty()) return;
