@@ -125,6 +125,8 @@ struct RelayStatus {
   std::map<std::string, SentBytes> trunk_bytes;
   std::vector<LinkMeasurement> links;
   std::vector<RouteUsage> routes;
+  // See LoadReport.
+  std::vector<Route> suspect_groups;
   // Sorted. The router requests a trunk to each, but none is open.
   std::vector<RelayId> dialled_neighbours;
 };

@@ -83,6 +83,9 @@ RelayStatus StatusBoard::merge_statuses() const {
     for (const auto& [region, bytes] : part.trunk_bytes) add_elements(total.trunk_bytes[region], bytes);
     std::ranges::copy(part.cpu_estimates, std::back_inserter(total.cpu_estimates));
     std::ranges::copy(part.routes, std::back_inserter(total.routes));
+    for (const Route& group : part.suspect_groups) {
+      if (std::ranges::count(total.suspect_groups, group) == 0) total.suspect_groups.push_back(group);
+    }
     std::ranges::copy(part.links, std::back_inserter(total.links));
     std::ranges::copy(part.dialled_neighbours, std::back_inserter(total.dialled_neighbours));
   }
@@ -175,6 +178,7 @@ LoadReport StatusBoard::take_load_report() {
   for (const auto& [region, bytes] : status.trunk_bytes) report.linked_regions.push_back(region);
   report.links = std::move(status.links);
   report.routes = std::move(status.routes);
+  report.suspect_groups = std::move(status.suspect_groups);
   for (const LinkMeasurement& link : report.links) {
     if (link.usable) neighbour_delays_[link.neighbour] = link.delay;
   }

@@ -8,6 +8,7 @@
 #include "routing/bottleneck_table.h"
 #include "routing/detour_cache.h"
 #include "routing/ingress_rates.h"
+#include "routing/silent_route_log.h"
 
 namespace wovenline {
 
@@ -59,6 +60,7 @@ class PathSelector {
   // are probed; for any other it is kDistantPast.
   Instant get_egress_alive_time(RelayId egress) const;
   void record_probe_result(Instant now, const PathProbeResult& result);
+  std::vector<Route> collect_suspect_groups(Instant now) { return silent_routes_.collect_suspect_groups(now); }
   // See BottleneckNotice.
   void record_bottleneck(Instant now, RelayId from, RelayId to, const BottleneckLoad& load);
   // Appends the probes that are due, and moves flows between paths.
@@ -106,6 +108,7 @@ class PathSelector {
   std::vector<std::unique_ptr<Egress>> egresses_;
   DetourCache detours_{finder_};
   BottleneckTable bottlenecks_;
+  SilentRouteLog silent_routes_;
   // Consecutive probe IDs, ending before next_probe_id_.
   std::deque<SentProbe> sent_probes_;
   uint32_t next_probe_id_;

@@ -207,21 +207,23 @@ struct LoadReport {
   std::vector<CallerStatusChange> status_changes;
   // Since start: those that were dropped before any node had them.
   uint64_t lost_status_change_count = 0;
+  // Each has a relay that recently acknowledged this one's path probes, and dropped them or their answers.
+  std::vector<Route> suspect_groups;
 
   bool is_well_formed() const {
     return contact.is_well_formed() && slice_index < kCallSliceCount && slice_count <= kCallSliceCount;
   }
   auto tie_fields() {
-    return std::tuple(field<1>(contact), field<2>(incarnation), field<3>(ready), field<4>(draining),
-                      field<5>(capacity_callers), field<6>(primary_caller_count), field<7, AsFraction>(cpu_load),
-                      field<8>(links), field<9>(routes), field<10>(expected_packets), field<11>(on_time_packets),
-                      field<12>(degraded_caller_count), field<13>(slice_index), field<14>(active_calls),
-                      field<15>(membership_version), field<16>(linked_regions), field<17>(ended_calls),
-                      field<18>(call_descriptions), field<19>(inventory), field<20>(slice_count),
-                      field<21>(ticket_time), field<22>(moved_caller_count), field<23>(former_neighbours),
-                      field<24>(send_time), field<25>(silent_caller_count), field<26>(dialled_neighbours),
-                      field<32>(cpu_capacity), field<40>(generation), field<41>(clock_condition),
-                      field<50>(policy_version), field<51>(status_changes), field<52>(lost_status_change_count));
+    return std::tuple(
+        field<1>(contact), field<2>(incarnation), field<3>(ready), field<4>(draining), field<5>(capacity_callers),
+        field<6>(primary_caller_count), field<7, AsFraction>(cpu_load), field<8>(links), field<9>(routes),
+        field<10>(expected_packets), field<11>(on_time_packets), field<12>(degraded_caller_count),
+        field<13>(slice_index), field<14>(active_calls), field<15>(membership_version), field<16>(linked_regions),
+        field<17>(ended_calls), field<18>(call_descriptions), field<19>(inventory), field<20>(slice_count),
+        field<21>(ticket_time), field<22>(moved_caller_count), field<23>(former_neighbours), field<24>(send_time),
+        field<25>(silent_caller_count), field<26>(dialled_neighbours), field<32>(cpu_capacity), field<40>(generation),
+        field<41>(clock_condition), field<50>(policy_version), field<51>(status_changes),
+        field<52>(lost_status_change_count), field<53>(suspect_groups));
   }
 };
 

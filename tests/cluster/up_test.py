@@ -64,30 +64,56 @@ class UpTest(ProcessTestCase):
         stream.wait_for_audio()
         return stream
 
+    def wait_for_route(self, condition, description):
+        def find_route():
+            routes = [row["path"] for row in self.get_view("routes", "--relays")["routes"]]
+            return routes and all(map(condition, routes)) and routes[0]
+        return wait_until(find_route, description)
+
+    def change_policy(self, *arguments, **options):
+        return self.run_wovenline("policy", *arguments, "--state-dir", "state", **options)
+
+    def test_a_price_and_a_transit_rule_each_move_a_call_without_loss(self):
+        # The detour is 2 ms longer than the direct link, which alone moves no running call.
+        self.start_cluster(scenario=TRIANGLE_SCENARIO.replace("delay_ms = 15", "delay_ms = 6"))
+        stream = self.start_call()
+        first_number = stream.wait_for_audio()
+        self.change_policy("price", "10000", "a", "b")
+        self.wait_for_route(lambda route: "c-0" in route, "the cheaper detour")
+        self.change_policy("deny-transit", "c")
+        self.wait_for_route(lambda route: "c-0" not in route, "the direct link")
+        self.assert_no_loss_since(stream, first_number)
+
+    def test_status_and_dashboard_name_only_the_relay_that_is_a_black_hole(self):
+        self.start_cluster(scenario=TRIANGLE_SCENARIO)
+        self.start_call()
+        browser = self.open_dashboard()
+        route = self.wait_for_route(bool, "a route")
+        primary = "a-0" if "a-0" in (route[0], route[-1]) else "a-1"
+        expected_problems = set()
+        # c-0 is a transit relay of the backup path.
+        for relay in ["c-0", primary]:
+            self.inject_event(action="black_hole", target=relay)
+            problem = f"Relay {relay} has acknowledged packets without forwarding them in the last minute."
+            expected_problems.add(problem)
+            browser.wait_for_text("#problems", problem)
+            wait_until(lambda: set(self.get_view("status")["problems"]) == expected_problems, expected_problems)
+
     def test_a_policy_moves_a_call_off_a_link_and_a_relay_without_loss(self):
         self.start_cluster(scenario=TRIANGLE_SCENARIO)
         stream = self.start_call()
         first_number = stream.wait_for_audio()
 
-        def wait_for_route(condition, description):
-            def find_route():
-                routes = [row["path"] for row in self.get_view("routes", "--relays")["routes"]]
-                return routes and all(map(condition, routes)) and routes[0]
-            return wait_until(find_route, description)
-
-        def change_policy(*arguments, **options):
-            return self.run_wovenline("policy", *arguments, "--state-dir", "state", **options)
-
-        self.assertIn('region "x"', change_policy("drain", "link", "a", "x", expected_status=2).stderr)
-        change_policy("price", "250", "b", "a")
-        self.assertIn("250", change_policy("drain", "link", "a", "b").stdout)
-        route = wait_for_route(lambda route: "c-0" in route, "a detour")
+        self.assertIn('region "x"', self.change_policy("drain", "link", "a", "x", expected_status=2).stderr)
+        self.change_policy("price", "250", "b", "a")
+        self.assertIn("250", self.change_policy("drain", "link", "a", "b").stdout)
+        route = self.wait_for_route(lambda route: "c-0" in route, "a detour")
         relay = "a-0" if "a-0" in route else "a-1"
-        change_policy("drain", "relay", relay)
-        wait_for_route(lambda route: relay not in route, "another primary")
-        change_policy("undrain", "link", "a", "b")
-        change_policy("deny-transit", "c")
-        wait_for_route(lambda route: "c-0" not in route, "the direct link")
+        self.change_policy("drain", "relay", relay)
+        self.wait_for_route(lambda route: relay not in route, "another primary")
+        self.change_policy("undrain", "link", "a", "b")
+        self.change_policy("deny-transit", "c")
+        self.wait_for_route(lambda route: "c-0" not in route, "the direct link")
         self.assert_no_loss_since(stream, first_number)
         wait_until(lambda: self.get_view("policy")["pending_relay_count"] == 0, "all relays to have the policy")
         self.assertEqual(len(self.get_view("policy")["rules"]), 3)

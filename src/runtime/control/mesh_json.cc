@@ -141,6 +141,28 @@ json describe_region_routes(const MeshSnapshot& snapshot) {
   return result;
 }
 
+// Every route of an ingress that drops packets is silent, so a group is omitted if a smaller one explains it.
+json describe_suspect_groups(const MeshSnapshot& snapshot) {
+  const auto is_running = [&](RelayId id) {
+    return snapshot.relays.contains(id) && is_current(snapshot.relays.at(id));
+  };
+  std::vector<Route> groups;
+  for (const auto& [id, relay] : snapshot.relays) {
+    for (const Route& group : relay.report.suspect_groups) {
+      if (is_current(relay) && !group.empty() && std::ranges::all_of(group, is_running)) groups.push_back(group);
+    }
+  }
+  std::ranges::stable_sort(groups, {}, &Route::size);
+  json result = json::array();
+  std::set<RelayId> listed_relays;
+  for (const Route& group : groups) {
+    if (std::ranges::any_of(group, [&](RelayId id) { return listed_relays.contains(id); })) continue;
+    listed_relays.insert(group.begin(), group.end());
+    result.push_back(list_relay_names(snapshot, group));
+  }
+  return result;
+}
+
 // The relays that last reported the call or, before any has, its primaries.
 std::set<RelayId> list_carrying_relays(const CallRecord& record, const CallActivity& activity) {
   std::set<RelayId> relays(activity.last_relays.begin(), activity.last_relays.end());
@@ -246,7 +268,8 @@ json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool inc
   json mesh{{"call_count", make_optional_value(validity.has_current_ledger, snapshot.call_count)},
             {"relays", std::move(relays)},
             {"region_links", describe_region_links(snapshot, validity)},
-            {"region_routes", describe_region_routes(snapshot)}};
+            {"region_routes", describe_region_routes(snapshot)},
+            {"suspect_groups", describe_suspect_groups(snapshot)}};
   if (include_details) {
     mesh["links"] = std::move(trunks);
     mesh["routes"] = std::move(routes);

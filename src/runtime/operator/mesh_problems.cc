@@ -177,6 +177,13 @@ void add_down_relay_problems(const json& mesh, Problems& problems) {
   for (const json& relay : relays) problems.push_back(fmt::format("Relay {} is down.", format_cell(relay.at("name"))));
 }
 
+void add_forwarding_problems(const json& mesh, Problems& problems) {
+  for (const json& names : mesh.value("suspect_groups", json::array())) {
+    problems.push_back(fmt::format("{} {} has acknowledged packets without forwarding them in the last minute.",
+                                   names.size() == 1 ? "Relay" : "One of the relays", format_cell(names)));
+  }
+}
+
 // The worst first. The loss of a link without audio rests on a few datagrams, so it must be higher to count.
 void add_link_problems(const json& mesh, Problems& problems) {
   std::vector<json> links;
@@ -249,6 +256,7 @@ Problems list_mesh_problems(const json& mesh) {
   add_down_relay_problems(mesh, problems);
   for (const json& relay : mesh.at("relays")) add_relay_problems(relay, is_complete, problems);
   if (is_complete) add_split_mesh_problems(mesh, problems);
+  add_forwarding_problems(mesh, problems);
   add_link_problems(mesh, problems);
   add_limit_problems(mesh, problems);
   add_certificate_problems(mesh, problems);
