@@ -367,6 +367,19 @@ TEST_F(NodeFaultTest, ClusterIdGivesAnotherUserNoAccessWithoutTls) {
   setfsuid(0);
 }
 
+TEST_F(NodeFaultTest, LeaderWithAnotherApiTokenHandsOver) {
+  create_cluster();
+  admit_call("first");
+  const size_t leader = cluster_->wait_for_leader();
+  write_file_atomically(cluster_->get_directory() / "other.token", "token-of-only-this-node\n", {.is_private = true});
+  insert_setting(leader, "api_token_file", "api_token_file = 'other.token' # ");
+  cluster_->get_process(leader).send_signal(SIGHUP);
+  wait_for_log_text(leader, "configuration reloaded");
+  const size_t follower = (leader + 1) % cluster_->get_node_count();
+  cluster_->wait_until("another node answers",
+                       [&] { return cluster_->send_request(follower, "GET", "/v1/calls/first").has_status(200); });
+}
+
 TEST_F(NodeFaultTest, NodeOfAnotherUserJoinsWithoutTls) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can start a process as another user";
   create_cluster();

@@ -23,6 +23,8 @@ constexpr Duration kOperatorRoundTimeout = 20s;
 constexpr Duration kMinTransferInterval = 10s;
 // How soon a leader notices that the others have removed it from their [[nodes]].
 constexpr Duration kListingCheckInterval = 3s;
+// About 9 s, which outlasts the pause or restart of other nodes.
+constexpr size_t kMinIsolatedCheckCount = 4;
 // A running voter is stalled after this many election timeouts without a leader.
 constexpr int kStallElectionCount = 5;
 // The winner of an election claims the ledger in two round trips, which is within this many election timeouts.
@@ -86,6 +88,11 @@ bool has_waiting_node(const std::vector<NodeStatus>& statuses) {
   return std::ranges::any_of(statuses, [](const NodeStatus& status) {
     return status.member && status.member->state == MemberState::kWaiting;
   });
+}
+
+bool has_peer_contact(const std::vector<NodeStatus>& statuses, const std::string& own_name) {
+  return std::ranges::any_of(statuses,
+                             [&](const NodeStatus& status) { return status.member && status.node.name != own_name; });
 }
 
 // Whether most of the other nodes that answer cannot forward requests to node_name.
@@ -342,6 +349,8 @@ void MemberSupervisor::maintain_member(const MemberStatus& status) {
       config_.get_config()->etcd.get_takeover_timeout())
     force_election(status);
   maintain_storage(etcd_status);
+  if (isolated_check_count_ > 0 && has_peer_contact(peers_.fetch_statuses(), status.node_name))
+    isolated_check_count_ = 0;
   if (status.is_raft_leader) transfer_leadership(status.should_hand_over());
   if (status.is_raft_leader) editor_.update_placeholder_voters();
 }
@@ -456,6 +465,7 @@ void MemberSupervisor::transfer_leadership(bool has_fault) {
   const auto config = config_.get_config();
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
   next_listing_check_time_ = read_monotonic_clock() + kListingCheckInterval;
+  transfer_leadership_if_isolated(statuses);
   // One check could see the end of a pause.
   unusable_api_check_count_ = is_api_unusable(statuses, config->name) ? unusable_api_check_count_ + 1 : 0;
   const auto has_better_api = [&](const NodeStatus& candidate) {
@@ -482,6 +492,21 @@ void MemberSupervisor::transfer_leadership(bool has_fault) {
     etcd_.call_method("Maintenance/MoveLeader", {member->id});
     return;
   }
+}
+
+// etcd has a quorum, so other nodes run, but none can forward a request to this one. Their state is unknown, so each
+// member is tried in turn, and only once: the leadership must not circulate if all nodes are isolated.
+void MemberSupervisor::transfer_leadership_if_isolated(const std::vector<NodeStatus>& statuses) {
+  const auto config = config_.get_config();
+  if (has_peer_contact(statuses, config->name) || ++isolated_check_count_ < kMinIsolatedCheckCount) return;
+  std::vector<EtcdMember> members = etcd_.list_members();
+  std::erase_if(members, [&](const EtcdMember& member) {
+    return member.is_learner || member.name.empty() || member.name == config->name;
+  });
+  const size_t index = isolated_check_count_ - kMinIsolatedCheckCount;
+  if (index >= members.size()) return;
+  log_warning("transferring the leadership", {{"node", members[index].name}, {"reason", "no other node answers"}});
+  etcd_.call_method("Maintenance/MoveLeader", {members[index].id});
 }
 
 // A transfer needs a follower with every entry, so etcd is paused instead, until the others have elected a leader. If

@@ -63,6 +63,7 @@ class MemberSupervisor {
   void check_free_space();
   void check_peer_port(const MemberStatus& status);
   void transfer_leadership(bool has_fault);
+  void transfer_leadership_if_isolated(const std::vector<NodeStatus>& statuses);
   void force_election(const MemberStatus& status);
   void discard_damaged_member(const MemberStatus& own_status);
   void replace_stale_connections(const MemberStatus& own_status);
@@ -120,6 +121,7 @@ class MemberSupervisor {
   Instant next_transfer_time_ = kDistantPast;
   Instant next_listing_check_time_ = kDistantPast;
   size_t unusable_api_check_count_ = 0;
+  size_t isolated_check_count_ = 0;
   Instant next_forced_election_time_ = kDistantPast;
 
   std::optional<PeriodicThread> monitor_thread_;
