@@ -11,7 +11,9 @@ namespace wovenline {
 // Calls are numbered in the order of their requests. Thread-safe.
 class CallPopulation {
  public:
-  explicit CallPopulation(size_t relay_count) : relays_(relay_count + 1) {}
+  // With reports_sessions, the primaries report both sessions of each deleted call.
+  CallPopulation(size_t relay_count, bool reports_sessions)
+      : reports_sessions_(reports_sessions), relays_(relay_count + 1) {}
 
   // No relay ever reports such a call and the backend never deletes it, so the control nodes must release it.
   static bool is_abandoned(uint64_t number) { return number % 1000 == 999; }
@@ -30,14 +32,20 @@ class CallPopulation {
     uint64_t number = 0;
     CallId call_id = 0;
   };
+  struct HeldCall : AttachedCall {
+    std::array<RelayId, 2> primaries{};
+  };
   struct RelayCalls {
     std::array<std::deque<AttachedCall>, kCallSliceCount> slices;
     std::vector<ActiveCall> new_calls;
+    // Has only the sessions and status changes.
+    LoadReport next_report;
   };
 
+  bool reports_sessions_;
   mutable std::mutex mutex_;
   std::vector<bool> is_held_;
-  std::deque<uint64_t> held_numbers_;
+  std::deque<HeldCall> held_calls_;
   std::vector<RelayCalls> relays_;
 };
 

@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <future>
 
 #include "admission_load.h"
+#include "event_reader.h"
 #include "net/clocks.h"
 #include "resource_usage.h"
 #include "runtime/support/files.h"
@@ -16,6 +18,7 @@ ABSL_FLAG(std::vector<std::string>, nodes, (std::vector<std::string>{"3", "5"}),
 ABSL_FLAG(uint32_t, calls, 1'500'000, "The calls to hold");
 ABSL_FLAG(uint32_t, sustained_seconds, 60, "The length of the sustained phase; etcd compacts every 10 s");
 ABSL_FLAG(uint32_t, burst_seconds, 10, "The length of the burst");
+ABSL_FLAG(uint32_t, event_seconds, 60, "How long a reader of the event stream is absent; 0 omits that run");
 ABSL_FLAG(std::string, settings, "", "Top-level TOML lines for each control node, such as 'threads = 8'");
 
 namespace wovenline {
@@ -32,6 +35,11 @@ constexpr double kBurstRate = 55'000;
 
 constexpr Duration kFailoverPhaseDuration = 5s;
 constexpr Duration kCrashTime = 1s;
+
+// As docs/call-records.md advises a backend.
+constexpr Duration kEventPollInterval = 200ms;
+// Twice the time within which a record follows its deletion.
+constexpr Duration kEventTimeout = 30s;
 
 SyntheticMesh build_mesh() {
   SyntheticMesh mesh;
@@ -105,7 +113,7 @@ json audit_calls(ControlCluster& cluster, const CallPopulation& population) {
 
 json measure_cluster(size_t node_count) {
   fmt::print("{} nodes\n", node_count);
-  CallPopulation population(kBenchRegionCount * kRelaysPerRegion);
+  CallPopulation population(kBenchRegionCount * kRelaysPerRegion, /*reports_sessions=*/false);
   ControlCluster cluster({.node_count = node_count,
                           .settings = absl::GetFlag(FLAGS_settings),
                           .admission_settings = "idle_timeout_s = 20",
@@ -160,6 +168,66 @@ json measure_cluster(size_t node_count) {
   return run;
 }
 
+uint64_t measure_directory_size(const std::filesystem::path& directory) {
+  uint64_t size = 0;
+  for (const auto& file : std::filesystem::directory_iterator(directory)) size += file.file_size();
+  return size;
+}
+
+// Returns how long it took until the last record.
+Duration read_remaining_events(EventReader& reader, size_t ended_call_count) {
+  const Instant start_time = read_monotonic_clock();
+  Instant progress_time = start_time;
+  while (reader.get_record_count() < ended_call_count && read_monotonic_clock() - progress_time < kEventTimeout) {
+    const size_t previous_count = reader.get_record_count();
+    const bool has_more = reader.read_page();
+    if (reader.get_record_count() > previous_count) progress_time = read_monotonic_clock();
+    if (!has_more) std::this_thread::sleep_for(kEventPollInterval);
+  }
+  return progress_time - start_time;
+}
+
+// Calls end at kSustainedRate for duration. One reader follows the stream, and another starts only afterwards. Both
+// begin on the leader, which crashes and restarts in the middle.
+json measure_event_stream(Duration duration) {
+  CallPopulation population(kBenchRegionCount * kRelaysPerRegion, /*reports_sessions=*/true);
+  ControlCluster cluster({.settings = absl::GetFlag(FLAGS_settings),
+                          .admission_settings = "idle_timeout_s = 3600",
+                          .mesh = build_mesh(),
+                          .complete_report = [&](LoadReport& report) { population.complete_report(report); }});
+  cluster.bootstrap_nodes();
+  AdmissionLoad load(cluster, population);
+  load.run_phase({from_seconds(absl::GetFlag(FLAGS_calls) / kBurstRate), kBurstRate});
+  EventReader live_reader(cluster);
+  EventReader absent_reader(cluster);
+  std::jthread reader_thread([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      if (!live_reader.read_page()) std::this_thread::sleep_for(kEventPollInterval);
+    }
+  });
+  // A node ends with the thread that has started it, so this thread restarts the leader.
+  auto phase = std::async(std::launch::async, [&] {
+    return load.run_phase({duration, kSustainedRate, kSustainedRate});
+  });
+  std::this_thread::sleep_for(duration / 2);
+  const size_t leader = cluster.wait_for_leader();
+  cluster.kill_node(leader);
+  cluster.start_node(leader);
+  const PhaseResult result = phase.get();
+  reader_thread = {};
+
+  const size_t call_count = result.releases.size();
+  const Duration delay = read_remaining_events(live_reader, call_count);
+  const Duration backlog_duration = read_remaining_events(absent_reader, call_count);
+  const auto event_directory = cluster.get_data_directory((leader + 1) % cluster.get_node_count()) / "events";
+  return summarize_phase("event_stream", result,
+                         {{"live_reader", live_reader.summarize_events(call_count)},
+                          {"absent_reader", absent_reader.summarize_events(call_count)},
+                          {"last_record_delay_ms", delay / 1ms},
+                          {"backlog_records_per_second", std::round(call_count / to_seconds(backlog_duration))},
+                          {"stored_bytes_per_call", measure_directory_size(event_directory) / call_count}});
+}
+
 // The top-level figures are the worst of all runs.
 int run_benchmark() {
   raise_open_file_limit();
@@ -175,10 +243,15 @@ int run_benchmark() {
       result[key] = std::max(result.value(key, run[key]), run[key]);
     }
   }
+  bool has_loss = result.value("lost_admissions", 0) > 0 || result.value("lost_releases", 0) > 0;
+  if (const std::chrono::seconds duration(absl::GetFlag(FLAGS_event_seconds)); duration > 0s) {
+    const json& stream = result["event_stream"] = measure_event_stream(duration);
+    has_loss |= stream["live_reader"]["missing_records"] != 0 || stream["absent_reader"]["missing_records"] != 0;
+  }
   write_file_atomically(absl::GetFlag(FLAGS_output), result.dump(2) + "\n");
-  result.erase("runs");
+  for (const char* key : {"runs", "event_stream"}) result.erase(key);
   fmt::print("{}\n", result.dump(2));
-  return result["lost_admissions"] == 0 && result["lost_releases"] == 0 ? 0 : 1;
+  return has_loss ? 1 : 0;
 }
 
 }  // namespace
