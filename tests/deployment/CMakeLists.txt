@@ -1,5 +1,6 @@
 wovenline_add_python_tests(InitTest init_test.py)
 wovenline_add_python_tests(DashboardTest dashboard_test.py)
+wovenline_add_python_tests(PrometheusTest prometheus_test.py)
 wovenline_add_python_tests(ResourceLimitTest resource_limit_test.py)
 wovenline_add_python_tests(SourceAddressTest source_address_test.py)
 # It allows no lost packet, so other tests must not take its cores.
