@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/limit_counter.h"
+#include "common/prefetch.h"
 #include "control/capacity_planner.h"
 #include "control/idle_evidence.h"
 #include "control/relay_membership.h"
@@ -53,6 +54,14 @@ AttachedRelays list_attached_relays(const CallRecord& record, const CallActivity
   }
   std::for_each(activity.last_relays.begin(), activity.last_relays.end(), add_relay);
   return relays;
+}
+
+// Loads the index for one of the later calls, and the entry of one whose index has been loaded.
+void prefetch_later_calls(const CallTable& table, std::span<const ActiveCall> calls) {
+  if (calls.size() <= 2 * kCallPrefetchDistance) return;
+  table.prefetch_id(calls[2 * kCallPrefetchDistance].call_id);
+  if (const CallEntry* entry = table.find_by_id(calls[kCallPrefetchDistance].call_id))
+    prefetch_bytes(entry, sizeof *entry);
 }
 
 struct RelayRemoval {
@@ -321,7 +330,9 @@ class AdmissionService::Implementation {
   void match_active_calls(Instant now, const LoadReport& report) {
     const RelayId relay = report.contact.id;
     ControlUpdate corrections;
-    for (const ActiveCall& call : report.active_calls) {
+    for (std::span calls = report.active_calls; !calls.empty(); calls = calls.subspan(1)) {
+      prefetch_later_calls(ledger.get_calls(), calls);
+      const ActiveCall& call = calls.front();
       const CallEntry* entry = ledger.get_calls().find_by_id(call.call_id);
       if (entry == nullptr) {
         const CallEntry* released = ledger.get_released_calls().find_by_id(call.call_id);
@@ -367,6 +378,7 @@ class AdmissionService::Implementation {
       if ((next_sweep_shard / kShardCount + shard_index) % kSweepsPerPurge == 0)
         purge_released_calls(ledger, shard_index, wall_time);
       const auto& entries = ledger.get_calls().get_shard_entries(shard_index);
+      for (const auto& entry : entries) prefetch_bytes(&entry->activity, sizeof entry->activity);
       // Backwards, because a deletion moves the last entry into the gap.
       for (size_t index = entries.size(); index-- > 0;) {
         const CallEntry& entry = *entries[index];
@@ -416,11 +428,16 @@ AdmissionService::AdmissionService(const AdmissionConfig& config, Instant now, E
 AdmissionService::~AdmissionService() = default;
 
 bool AdmissionService::apply_batch(Bytes batch) {
+  const std::optional<ParsedBatch> parsed_batch = parse_batch(batch);
+  return parsed_batch && apply_parsed_batch(*parsed_batch);
+}
+
+bool AdmissionService::apply_parsed_batch(const ParsedBatch& batch) {
   Implementation& self = *implementation_;
   if (is_leader()) return false;
   const std::shared_ptr<const RelayDirectory> previous = self.ledger.get_directory();
   const bool starts_load = self.ledger.get_applied_sequence() == 0;
-  if (!self.ledger.apply_batch(batch)) return false;
+  if (!self.ledger.apply_parsed_batch(batch)) return false;
   if (starts_load && self.ledger.get_applied_sequence() > self.cleared_sequence + 1) self.quality_store.forget_names();
   if (previous == self.ledger.get_directory()) return true;
   if (*previous == *self.ledger.get_directory()) self.membership.forget_unlisted_relays(self.poll_time);

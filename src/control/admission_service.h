@@ -40,6 +40,7 @@ class AdmissionService {
   // Returns false, changing nothing, if the batch is malformed or does not follow get_applied_sequence. An empty ledger
   // accepts any sequence, because the stored log starts wherever it was last truncated.
   [[nodiscard]] bool apply_batch(Bytes batch);
+  [[nodiscard]] bool apply_parsed_batch(const ParsedBatch& batch);
   // The last batch that was applied or confirmed; 0 for none.
   uint64_t get_applied_sequence() const;
   // Empties the ledger of a follower that has fallen behind the start of the stored log.

@@ -11,6 +11,9 @@ namespace wovenline {
 // The count is part of the stored format.
 inline constexpr size_t kShardCount = 4096;
 
+// Enough iterations of a loop over calls to cover a read from memory.
+inline constexpr size_t kCallPrefetchDistance = 8;
+
 // Where relays last reported a call. Only the leader keeps it, and it is never stored.
 struct CallActivity {
   Instant last_active_time = kDistantPast;
@@ -40,6 +43,11 @@ class CallTable {
 
   const CallEntry* find_by_name(std::string_view call_name) const;
   const CallEntry* find_by_id(CallId call_id) const;
+  // The table does not fit in a cache, so a loop calls these two several iterations before its lookups.
+  void prefetch_name(std::string_view call_name) const {
+    shards_[get_shard_index(call_name)].by_name.prefetch(NameKey(call_name));
+  }
+  void prefetch_id(CallId call_id) const { shards_[call_id % kShardCount].by_id.prefetch(call_id); }
   // Neither the record's name nor its ID is in the table.
   const CallEntry& insert_entry(const CallRecord& record, ByteVector encoded_record);
   void erase_entry(const CallEntry& entry);

@@ -25,10 +25,22 @@ Ledger::Ledger(DeletionObserver observe_deletion)
 
 bool Ledger::apply_batch(Bytes bytes) {
   const std::optional<ParsedBatch> batch = parse_batch(bytes);
-  if (!batch || (applied_sequence_ != 0 && batch->sequence != applied_sequence_ + 1)) return false;
-  applied_sequence_ = batch->sequence;
+  return batch && apply_parsed_batch(*batch);
+}
+
+bool Ledger::apply_parsed_batch(const ParsedBatch& batch) {
+  if (applied_sequence_ != 0 && batch.sequence != applied_sequence_ + 1) return false;
+  applied_sequence_ = batch.sequence;
   checkpoint_credit_ += kCheckpointBaseCost;
-  for (const LedgerOperation& operation : batch->operations) apply_operation(operation);
+  const std::vector<LedgerOperation>& operations = batch.operations;
+  for (size_t index = 0; index < operations.size(); ++index) {
+    const LedgerOperation& later = operations[std::min(index + kCallPrefetchDistance, operations.size() - 1)];
+    if (const auto* put = std::get_if<PutCallOperation>(&later)) {
+      calls_.prefetch_id(put->record.call_id);
+      calls_.prefetch_name(put->record.call_name);
+    }
+    apply_operation(operations[index]);
+  }
   confirmed_relays_ = relays_;
   return true;
 }

@@ -43,6 +43,7 @@ class Ledger {
 
   // Requires that no change is unconfirmed. See AdmissionService::apply_batch.
   [[nodiscard]] bool apply_batch(Bytes bytes);
+  [[nodiscard]] bool apply_parsed_batch(const ParsedBatch& batch);
 
   // Sets CallEntry::min_admission_time for the calls that are added from now on.
   void set_min_admission_time(Instant time) { min_admission_time_ = time; }

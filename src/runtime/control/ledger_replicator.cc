@@ -141,9 +141,9 @@ Duration LedgerReplicator::append_next_batch() {
 }
 
 Duration LedgerReplicator::preload_log() {
-  const PreloadResult result = preloader_->load_next_page([this](Bytes batch) {
+  const PreloadResult result = preloader_->load_next_page([this](const ParsedBatch& batch) {
     const std::scoped_lock lock(mutex_);
-    return service_.apply_batch(batch) ? service_.get_applied_sequence() : 0;
+    return service_.apply_parsed_batch(batch);
   });
   if (result != PreloadResult::kHasMore) preloader_.reset();
   if (result == PreloadResult::kFailed)
