@@ -9,5 +9,6 @@ set(CMAKE_RANLIB $ENV{WOVENLINE_DEPENDENCY_ROOT}/zig/ranlib)
 set(CMAKE_BUILD_WITH_INSTALL_RPATH ON)
 set(CMAKE_INSTALL_NAME_TOOL /bin/false)
 set(CMAKE_STRIP /bin/true)
-set(CMAKE_SHARED_LINKER_FLAGS_INIT -s)
+# -s removes the debug information, and -x the local symbols.
+set(CMAKE_SHARED_LINKER_FLAGS_INIT "-s -Wl,-x")
 include(${CMAKE_CURRENT_LIST_DIR}/dependency_root.cmake)
