@@ -114,6 +114,29 @@ bool read_attribute(const stun_attr* attribute, void* argument) {
   return message.has_integrity;
 }
 
+// Such an attribute is ignored even if it is comprehension-required (RFC 8489, section 14.5).
+bool follows_integrity(const stun_msg& message, uint16_t type) {
+  const auto has_either_type = [](const stun_attr* attribute, void* other_type) {
+    return attribute->type == STUN_ATTR_MSG_INTEGRITY || attribute->type == *static_cast<uint16_t*>(other_type);
+  };
+  const stun_attr* first = stun_msg_attr_apply(&message, has_either_type, &type);
+  return first != nullptr && first->type != type;
+}
+
+// libre's check of MESSAGE-INTEGRITY fails if anything but FINGERPRINT follows it.
+ByteVector truncate_after_integrity(Bytes bytes) {
+  ByteVector message(bytes.begin(), bytes.end());
+  for (size_t offset = kStunHeaderSize; offset + 4 <= bytes.size();) {
+    const uint16_t type = read_big_endian_16(bytes, offset);
+    offset += 4 + (read_big_endian_16(bytes, offset + 2) + 3) / 4 * 4;
+    if (type != STUN_ATTR_MSG_INTEGRITY || offset > bytes.size()) continue;
+    message.resize(offset);
+    ByteWriter(MutableBytes(message).subspan(2)).write<uint16_t>(__builtin_bswap16(offset - kStunHeaderSize));
+    break;
+  }
+  return message;
+}
+
 const char* get_reason_phrase(StunError error) {
   switch (error) {
     case StunError::kUnauthenticated:
@@ -164,6 +187,7 @@ std::optional<StunMessage> decode_stun(Bytes bytes) {
   if (message.has_fingerprint && stun_msg_chk_fingerprint(parsed.get()) != 0) return std::nullopt;
   std::copy_n(stun_msg_tid(parsed.get()), message.transaction_id.size(), message.transaction_id.begin());
   stun_msg_attr_apply(parsed.get(), read_attribute, &message);
+  std::erase_if(message.unknown_attributes, [&](uint16_t type) { return follows_integrity(*parsed, type); });
   if (message.network_cost) {
     // libre skips the value, which is a network ID and the cost.
     constexpr std::array kHeader{kNetworkInfoAttribute >> 8, kNetworkInfoAttribute & 0xff, 0, 4};
@@ -213,7 +237,7 @@ ByteVector encode_stun(const StunMessage& message, const LongTermKey* key) {
 }
 
 bool verify_stun_integrity(Bytes bytes, const LongTermKey& key) {
-  return stun_msg_chk_mi(parse_message(bytes, nullptr).get(), key.data(), key.size()) == 0;
+  return stun_msg_chk_mi(parse_message(truncate_after_integrity(bytes), nullptr).get(), key.data(), key.size()) == 0;
 }
 
 LongTermKey derive_long_term_key(const std::string& username, const std::string& realm, const std::string& password) {

@@ -93,6 +93,17 @@ TEST_F(TurnRequestTest, InvalidRequestsGetTheErrorsOfTheRfc) {
   EXPECT_EQ(first.refresh_allocation(0), kWrongCredentials);
 }
 
+TEST_F(TurnRequestTest, UnknownAttributeAfterTheIntegrityIsIgnored) {
+  TurnTestClient& client = add_client();
+  ByteVector request = client.sign_request(kAllocate);
+  // MESSAGE-INTEGRITY-SHA256.
+  request.insert(request.end(), {0, 0x1c, 0, 32});
+  request.resize(request.size() + 32);
+  request[2] = (request.size() - kStunHeaderSize) >> 8;
+  request[3] = request.size() - kStunHeaderSize;
+  EXPECT_EQ(client.exchange_bytes(request).value().error, kNone);
+}
+
 TEST_F(TurnRequestTest, AllocationReachesOnlyTheOtherParticipant) {
   auto [first, second] = mesh_.add_turn_call(5);
   auto [third, fourth] = mesh_.add_turn_call(6);
