@@ -9,17 +9,17 @@ namespace {
 
 // Averages several frames.
 constexpr Duration kRateWindow = 500ms;
-// The pacer makes up for a poll that is this late.
-constexpr Duration kMaxBurst = 5ms;
+// Covers the pause between two frames, so that a short queue wastes none of the rate.
+constexpr Duration kMaxBurst = 60ms;
 // 65,536 divided by the golden ratio, so that any run of packets covers the bands evenly.
 constexpr uint16_t kPhaseStep = 40503;
 // What a queued packet costs besides its payload.
 constexpr size_t kPacketOverhead = 64;
-
-// The timestamp and the SSRC of RTP.
-bool is_same_frame(Bytes first, Bytes second) {
-  return std::min(first.size(), second.size()) >= 12 && std::ranges::equal(first.subspan(4, 8), second.subspan(4, 8));
-}
+// A sender is far above the rate at this multiple of it, and for this long after a drop. A queue could not hold its
+// excess, and would make it retransmit the waiting packets too. So it gets only this delay.
+constexpr double kOverloadRatio = 1.5;
+constexpr Duration kOverloadHoldTime = 500ms;
+constexpr Duration kMaxOverloadDelay = 15ms;
 
 }  // namespace
 
@@ -43,10 +43,14 @@ size_t VideoShaper::push_packet(Instant arrival_time, Bytes payload) {
 }
 
 size_t VideoShaper::drop_expired(Instant now) {
+  if (queue_.empty()) return 0;
+  if (rate_ && recent_bytes_ > kOverloadRatio * rate_->get_bytes_in(kRateWindow) && now - meter_time_ < kRateWindow)
+    overload_time_ = now;
+  const Duration max_delay = now - overload_time_ < kOverloadHoldTime ? kMaxOverloadDelay : max_delay_;
   const size_t previous_size = queue_.size();
-  while (!queue_.empty() && (now - queue_.front().arrival_time > max_delay_ || rate_ == DataRate())) {
-    const QueuedVideo expired = pop_front();
-    while (!queue_.empty() && is_same_frame(expired.payload, queue_.front().payload)) pop_front();
+  while (!queue_.empty() && (now - queue_.front().arrival_time > max_delay || rate_ == DataRate())) {
+    pop_front();
+    overload_time_ = now;
   }
   return previous_size - queue_.size();
 }

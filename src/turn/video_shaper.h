@@ -27,7 +27,8 @@ class VideoShaper {
   bool can_send(Instant now) const { return queue_.empty() && (!rate_ || (*rate_ > DataRate() && idle_time_ <= now)); }
   // Returns the number of packets that it has dropped.
   size_t push_packet(Instant arrival_time, Bytes payload);
-  // Drops the frames that have waited for too long, and returns the number of their packets.
+  // Drops the packets that have waited for too long, and returns their number. The rest of their frames stays, since
+  // the sender retransmits whatever is missing.
   size_t drop_expired(Instant now);
   std::optional<QueuedVideo> pop_packet(Instant now);
   // Called for each packet that is sent. Returns its rank.
@@ -47,6 +48,8 @@ class VideoShaper {
   // The recent bytes, which decay from meter_time_ on.
   double recent_bytes_ = 0;
   Instant meter_time_ = kDistantPast;
+  // When the sender was last seen to exceed rate_.
+  Instant overload_time_ = kDistantPast;
   uint16_t phase_ = 0;
   size_t queued_bytes_ = 0;
   std::list<QueuedVideo> queue_;

@@ -4,6 +4,7 @@
 #include "flow/bundle_classifier.h"
 #include "turn/stream_output_queue.h"
 #include "turn/support/turn_mesh.h"
+#include "turn/video_shaper.h"
 #include "wire/policer.h"
 
 namespace wovenline {
@@ -290,6 +291,30 @@ TEST_F(TurnFailoverTest, OnlyThePairWithThePeersStreamCandidateIsAnswered) {
   EXPECT_TRUE(is_check_answered(primary_, stream_address));
 }
 
+TEST_F(TurnFailoverTest, OnlyTheFirstNackForAGapOfTheMeshIsDropped) {
+  uint8_t nack_count = 0;
+  const auto does_nack_arrive = [&] {
+    ByteVector nack(30, ++nack_count);
+    nack[0] = 0x81;
+    nack[1] = 205;
+    primary_.send_channel_data(nack);
+    return has_arrived(peer_, nack);
+  };
+  send_media(mesh_, {&primary_, &peer_}, 1s, 1000);
+  EXPECT_TRUE(does_nack_arrive());
+  mesh_.link_filter = [&](const auto& datagram) {
+    return datagram.source != mesh_.get_address(2) || datagram.bytes.size() < 1000;
+  };
+  peer_.send_channel_data(make_rtp_packet(TurnMesh::kVideoType, 1, 1000));
+  mesh_.run_for(8ms);
+  mesh_.link_filter = [](const auto&) { return true; };
+  const ByteVector packet_after_gap = make_rtp_packet(TurnMesh::kVideoType, 2);
+  peer_.send_channel_data(packet_after_gap);
+  ASSERT_TRUE(has_arrived(primary_, packet_after_gap));
+  EXPECT_FALSE(does_nack_arrive());
+  EXPECT_TRUE(does_nack_arrive());
+}
+
 TEST_F(TurnFailoverTest, CutTrunkMovesNoClient) {
   mesh_.link_filter = [&](const auto& datagram) {
     return std::minmax(datagram.source, datagram.destination) !=
@@ -382,6 +407,31 @@ TEST_F(TurnFailoverTest, SilentClientIsReportedAndThenRecordedAsLost) {
   ASSERT_EQ(records.size(), 1);
   EXPECT_EQ(records[0].session.end, SessionEnd::kLost);
   EXPECT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+}
+
+TEST(VideoShaper, QueuesAKeyFrameButNotALastingExcess) {
+  VideoShaper shaper;
+  shaper.set_limits(DataRate::from_kbit_s(2000), kNoPriorityLimit, DataRate::from_kbit_s(800), 270ms);
+  Instant now{1s};
+  size_t dropped_count = 0;
+  // Offers packet_count packets of 10 ms each in every interval of one second, and returns the longest delay.
+  const auto offer_packets = [&](int packet_count, Duration interval) {
+    Duration longest_delay{};
+    for (Duration elapsed{}; elapsed < 1s; elapsed += 1ms, now += 1ms) {
+      for (int index = 0; elapsed % interval == 0us && index < packet_count; ++index)
+        dropped_count += shaper.push_packet(now, ByteVector(1000));
+      dropped_count += shaper.drop_expired(now);
+      while (const auto packet = shaper.pop_packet(now)) {
+        shaper.record_sent_packet(now, packet->payload.size());
+        longest_delay = std::max(longest_delay, now - packet->arrival_time);
+      }
+    }
+    return longest_delay;
+  };
+  EXPECT_GT(offer_packets(25, 1s), 150ms);
+  EXPECT_EQ(dropped_count, 0);
+  offer_packets(1, 4ms);
+  EXPECT_LE(offer_packets(1, 4ms), 15ms);
 }
 
 TEST(BundleClassifier, BusyDataChannelLeavesAudioItsAdmittedRate) {
