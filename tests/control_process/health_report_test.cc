@@ -5,7 +5,6 @@
 #include <csignal>
 
 #include "control_process/supervision_fixture.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -109,9 +108,10 @@ TEST_F(HealthReportTest, LeaderWithoutApiContactInEitherDirectionHandsOver) {
     replace_listed_address((leader + offset) % 3, leader, {kLabControlApiPort});
     replace_listed_address(leader, (leader + offset) % 3, {kLabControlApiPort});
   }
-  std::this_thread::sleep_for(15s);
-  report_expected_failure(cluster_->wait_for_leader() == leader,
-                          "K239: a leader without API contact in either direction still leads after 15 s");
+  cluster_->wait_until(
+      "another node leads", [&] { return cluster_->wait_for_leader() != leader; }, 15s);
+  cluster_->wait_until("a former follower answers",
+                       [&] { return cluster_->send_request((leader + 1) % 3, "GET", "/v1/calls").has_status(200); });
 }
 
 TEST_F(HealthReportTest, CutBetweenFollowersIsReported) {

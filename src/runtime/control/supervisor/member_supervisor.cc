@@ -23,8 +23,8 @@ constexpr Duration kOperatorRoundTimeout = 20s;
 constexpr Duration kMinTransferInterval = 10s;
 // How soon a leader notices that the others have removed it from their [[nodes]].
 constexpr Duration kListingCheckInterval = 3s;
-// About 9 s, which outlasts the pause or restart of other nodes.
-constexpr size_t kMinIsolatedCheckCount = 4;
+// At least 6 s, which outlasts a short pause of the other nodes.
+constexpr size_t kMinIsolatedCheckCount = 3;
 // A running voter is stalled after this many election timeouts without a leader.
 constexpr int kStallElectionCount = 5;
 // The winner of an election claims the ledger in two round trips, which is within this many election timeouts.
@@ -465,7 +465,7 @@ void MemberSupervisor::transfer_leadership(bool has_fault) {
   const auto config = config_.get_config();
   const std::vector<NodeStatus> statuses = peers_.fetch_statuses();
   next_listing_check_time_ = read_monotonic_clock() + kListingCheckInterval;
-  transfer_leadership_if_isolated(statuses);
+  transfer_leadership_if_isolated(statuses, has_fault);
   // One check could see the end of a pause.
   unusable_api_check_count_ = is_api_unusable(statuses, config->name) ? unusable_api_check_count_ + 1 : 0;
   const auto has_better_api = [&](const NodeStatus& candidate) {
@@ -495,16 +495,17 @@ void MemberSupervisor::transfer_leadership(bool has_fault) {
 }
 
 // etcd has a quorum, so other nodes run, but none can forward a request to this one. Their state is unknown, so each
-// member is tried in turn, and only once: the leadership must not circulate if all nodes are isolated.
-void MemberSupervisor::transfer_leadership_if_isolated(const std::vector<NodeStatus>& statuses) {
+// member is tried in turn. A healthy node tries each once, so if all are isolated, the leadership ends on such a node.
+void MemberSupervisor::transfer_leadership_if_isolated(const std::vector<NodeStatus>& statuses, bool has_fault) {
   const auto config = config_.get_config();
   if (has_peer_contact(statuses, config->name) || ++isolated_check_count_ < kMinIsolatedCheckCount) return;
   std::vector<EtcdMember> members = etcd_.list_members();
   std::erase_if(members, [&](const EtcdMember& member) {
     return member.is_learner || member.name.empty() || member.name == config->name;
   });
-  const size_t index = isolated_check_count_ - kMinIsolatedCheckCount;
-  if (index >= members.size()) return;
+  const size_t attempt_count = isolated_check_count_ - kMinIsolatedCheckCount;
+  if (members.empty() || (attempt_count >= members.size() && !has_fault)) return;
+  const size_t index = attempt_count % members.size();
   log_warning("transferring the leadership", {{"node", members[index].name}, {"reason", "no other node answers"}});
   etcd_.call_method("Maintenance/MoveLeader", {members[index].id});
 }

@@ -63,7 +63,7 @@ class MemberSupervisor {
   void check_free_space();
   void check_peer_port(const MemberStatus& status);
   void transfer_leadership(bool has_fault);
-  void transfer_leadership_if_isolated(const std::vector<NodeStatus>& statuses);
+  void transfer_leadership_if_isolated(const std::vector<NodeStatus>& statuses, bool has_fault);
   void force_election(const MemberStatus& status);
   void discard_damaged_member(const MemberStatus& own_status);
   void replace_stale_connections(const MemberStatus& own_status);
