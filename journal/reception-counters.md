@@ -47,6 +47,19 @@ A primary confirms a close up to 0.5 s before its next load report. A crash in b
 If all of a caller's relays crash, the peer's `peer_restart_count` still shows how many instances ran. One that no relay reports
 clears `is_complete` and counts in `omitted_sessions`. Before, an earlier instance's counts passed for the complete total.
 
+### If the relays of both callers crash
+
+No report shows any session then, and the record equalled that of a call that nobody joined. Its `is_complete` now needs positive evidence.
+
+| Evidence | Verdict |
+|---|---|
+| The leader saw the call listed as active | Rejected on paper: followers write records too, and a short call may never be listed. |
+| The relays report at the time of the deletion | Rejected on paper: they may have restarted between the hang-up and the deletion. |
+| No gap in the reports since the participant's last known session, or else since the admission | Chosen. It needs a lower bound on the admission time on every node: 8 bytes a call, in memory only. |
+
+After a close, only the relay that reported it must be continuous; otherwise all relays of the ticket. The answer errs toward unknown: an unanswered
+call is incomplete if it preceded the node's start or a spare relay is down. In the benchmark, none of 320,000 records was incomplete across a leader's crash.
+
 ## Freezes
 
 Payloads are opaque, and existing applications mark no key frames.

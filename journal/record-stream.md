@@ -25,9 +25,24 @@ Followers now record calls that no caller joined, once they follow the live log.
 | The same, with ten minutes of rolling restarts and an absent reader | No loss and no gap |
 | Real nodes, the leader killed with 20 records unwritten | All 40 records, no gap |
 
-The rate of 8,000 calls a second is not measured, nor whether ten minutes of it fit the default of 2 GiB.
+`admission_bench --event_seconds` reports two sessions with random figures for each call. One reader follows, another starts afterwards, and the leader is
+killed in the middle. Three real nodes, one run each:
+
+| Host | Calls a second | Records | Missing, gaps | Repeated | Stored bytes a call | Backlog, records a second |
+|---|---|---|---|---|---|---|
+| Load average 120 on 24 cores | 3,713 | 240,000 | 0, 0 | 0 | 236 | 99,000 |
+| 8 cores of its own, 300,000 calls held | 7,996 | 320,000 | 0, 0 | 42,022 | 247 | 130,000 |
+
+A record is 2.2 KB as JSON, so zstd gains a factor of 9, and ten minutes take 1.2 GB of the default 2 GiB.
 
 ## Naming a relay that drops everything
 
-The problem list does not name a `black_hole` either. Ingresses know it, as `PathHealth::kSilent`, but report no route that has failed. They would have to
-report such routes for some time after their flows have moved, and the control node would name the relay that they share.
+Ingresses know a `black_hole` as `PathHealth::kSilent`, but only for a whole route.
+
+| Option | Verdict |
+|---|---|
+| The relay reports that it forwards nothing | Rejected on paper: it trusts the faulty relay. |
+| The control node names what all silent routes share | Rejected on paper: with one call, that is the whole route. |
+| The ingress clears each relay that a later probe passes, and reports the rest | Chosen. An ingress that is itself the black hole reports all its routes, so the control node omits a group that a smaller one explains. |
+
+`UpTest` shows that exactly the faulty transit relay and primary are named. Nothing probes a relay that no route includes, so the finding ends after a minute.

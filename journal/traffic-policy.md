@@ -24,5 +24,7 @@ On virtual time, with one relay in each of four regions, unless it says otherwis
 | One video call, each kind of rule, and all of them together | No packet lost |
 | 40 video calls leave a link for two detours that each hold a quarter of them | No audio lost; 96% of the video of 23 s arrives. I had expected 99%, but a detour's capacity is unknown until it overflows. |
 | Real processes: a gateway's call through a link's drain, its relay's drain and the return | No packet lost |
+| Real processes: a price moves a call to a detour that is 2 ms longer, and a transit rule moves it back | No packet lost |
+| Real processes on a busy host: from the command's return until all five relays had confirmed a rule | 1.4 s, one run |
 
 Not measured: a drain at the size of `herding.toml`. Scenarios have no event for it.

@@ -115,3 +115,12 @@ cover `curl` and the dashboard too, but break every released configuration witho
 only its own log names the cause, and the node counts no rejected report.
 
 Tests: `ServerProofTest`. Before the change, its listener got both tokens.
+
+## The dashboard and the example backends
+
+Both Python backends now check the proof, through `control_api.py`. A page cannot do the same: a browser silently repeats a request on a new
+connection, so a listener that appears after the proof would get the token. Binding the proof to the URL would also break SSH tunnels to `wovenline up`.
+
+So the page sends an HMAC of the node's name and a nonce of its process, which that process accepts for `GET`. It learns the name when it loads,
+so a listener cannot obtain the credential of another node. Only that credential is in `sessionStorage`, which the listener's own page could read after a reload.
+A user who types the token into such a page still loses it; only TLS prevents that.
