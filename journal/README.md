@@ -125,6 +125,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [The lab against the scenario format](scenario-conformance.md)
 - [Scenarios on several machines](several-machines.md)
 - [Release 0.3.0 on real machines](scale-on-real-machines.md)
+- [The loss of the largest region](region-loss-at-width.md)
 
 ## Measurements and reviews
 
