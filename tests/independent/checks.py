@@ -255,6 +255,7 @@ def check_events(record, span):
     breaches += [f"{caller}, degraded at {record.format_time(start_us)}" for caller, start_us in degradations
                  if not any(abs(time_us - start_us) < 2 * SECOND_US
                             for time_us in record.degradation_times[f"media-{caller.id // 2}", f"p{caller.id % 2}"])]
+    breaches += ["span has no deletion or no degradation to check"] * (not deletions or not degradations)
     return Result(f"{len(deletions)} deletions, {len(degradations)} degradations",
                   ["a page has a gap"] * record.event_gap_count + breaches)
 

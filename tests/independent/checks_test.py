@@ -1,4 +1,5 @@
 """Shows that every check passes a faultless record, and fails once the record has the fault that it looks for."""
+import dataclasses
 import unittest
 
 import checks
@@ -105,7 +106,7 @@ class ChecksTest(unittest.TestCase):
         complete, *incomplete = (make_record(requests=[("DELETE", 204)], statuses=statuses) for _ in range(3))
         complete.ended_call_ids = incomplete[0].ended_call_ids = {"media-0"}
         complete.degradation_times = incomplete[1].degradation_times = {("media-0", "p0"): [3 * SECOND_US]}
-        for failing in *incomplete, Record(event_gap_count=1):
+        for failing in *incomplete, dataclasses.replace(complete, event_gap_count=1), Record():
             yield checks.check_events, (complete, SPAN), (failing, SPAN)
         after_restart = make_message_record((1,), ((1, 0), (2, 2), (3, 1)), receiver_instance=2)
         for fault in MESSAGE_FAULTS:
