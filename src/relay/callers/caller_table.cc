@@ -107,10 +107,10 @@ void CallerTable::remove_session(const CallerSession& session) {
 }
 
 // Each loop follows one level of indirection for all messages.
-void CallerTable::prefetch_receivers(std::span<const Bytes> messages) const {
+void CallerTable::prefetch_receivers(std::span<const Bytes> messages, const TrunkHeaderTable& contexts) const {
   InlineVector<std::pair<CallId, ParticipantIndex>, MessageHandler::kMaxPrefetchCount> keys;
   for (const Bytes message : messages) {
-    const std::optional<Packet> packet = parse_packet(message);
+    const std::optional<Packet> packet = contexts.expand_packet(message);
     if (!packet || packet->header.hop_index + 1U != packet->header.route.size()) continue;
     keys.push_back({packet->header.call_id, packet->header.sender ^ 1});
     sessions_.prefetch(keys.back());

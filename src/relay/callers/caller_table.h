@@ -4,6 +4,7 @@
 #include "relay/callers/caller_session.h"
 #include "relay/expiring_table.h"
 #include "relay/status_board.h"
+#include "wire/trunk_header_compression.h"
 
 namespace wovenline {
 
@@ -27,7 +28,7 @@ class CallerTable {
     return entry == sessions_.end() ? nullptr : entry->second;
   }
   // Loads the sessions to which the packets among messages are addressed into the cache.
-  void prefetch_receivers(std::span<const Bytes> messages) const;
+  void prefetch_receivers(std::span<const Bytes> messages, const TrunkHeaderTable& contexts) const;
   // The call's sessions on this worker.
   InlineVector<CallerSession*, 2> list_call_sessions(CallId call_id) const;
   bool is_empty() const { return sessions_.empty(); }

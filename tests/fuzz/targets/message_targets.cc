@@ -6,6 +6,7 @@
 #include "fuzz/targets/fuzz_target.h"
 #include "link/rate/trunk/region_pair_controller.h"
 #include "wire/header_compression.h"
+#include "wire/trunk_header_compression.h"
 #include "wire/load_report.h"
 #include "wire/peer_messages.h"
 #include "wire/relay_messages.h"
@@ -126,6 +127,48 @@ std::vector<ByteVector> make_header_contexts() {
   return {input};
 }
 
+// Each record is tried as every kind of message. A header that one of them yields then crosses a second trunk.
+bool run_trunk_header_contexts(Bytes input) {
+  TrunkHeaderEncoder fuzzed_encoder;
+  TrunkHeaderDecoder fuzzed_decoder;
+  TrunkHeaderEncoder encoder;
+  TrunkHeaderDecoder decoder;
+  return play_records(input, [&](Instant now, Bytes message) {
+    PacketHeaderBuffer buffer;
+    fuzzed_encoder.compress_header(now, kHeader, buffer);
+    fuzzed_encoder.receive_acknowledgement(message);
+    fuzzed_decoder.prefetch_context(message);
+    const std::optional<Packet> packet = fuzzed_decoder.expand_packet(message);
+    if (!packet || packet->header.route.empty()) return fuzzed_decoder.receive_definition(message).has_value();
+    const auto [header, definition] = encoder.compress_header(now, packet->header, buffer);
+    const std::optional<Packet> expanded = decoder.expand_packet(header);
+    PacketHeaderBuffer expected_buffer;
+    require_invariant(expanded && std::ranges::equal(encode_packet_header(expanded->header, buffer),
+                                                     encode_packet_header(packet->header, expected_buffer)),
+                      "compression changes no field");
+    if (!definition.empty()) encoder.receive_acknowledgement(decoder.receive_definition(definition).value_or(Bytes{}));
+    return true;
+  });
+}
+
+std::vector<ByteVector> make_trunk_header_contexts() {
+  TrunkHeaderEncoder encoder;
+  TrunkHeaderDecoder decoder;
+  ByteVector input;
+  PacketHeader header = kHeader;
+  for (uint16_t index = 0; index < 12; ++index) {
+    header.epoch = index / 4;
+    header.translation = {.offset_ticks = 1000U + index, .credit_ticks = index};
+    PacketHeaderBuffer buffer;
+    const auto [message, definition] = encoder.compress_header(Instant{index * 500ms}, header, buffer);
+    append_record(input, 500ms, message);
+    if (definition.empty()) continue;
+    append_record(input, 0ms, definition);
+    encoder.receive_acknowledgement(decoder.receive_definition(definition).value_or(Bytes{}));
+  }
+  return {input};
+}
+
 // input is both a saved state and a series of probes.
 bool run_clock_probes(Bytes input) {
   RelayClocks clocks({}, input, 16, Instant{1h}, {});
@@ -217,7 +260,8 @@ std::vector<FuzzTarget> list_message_targets() {
           {"trunk_reports", run_trunk_reports, make_trunk_reports, 200},
           {"clock_probes", run_clock_probes, make_clock_probes, 2000},
           {"data_packets", run_data_packets, make_data_packets, 2000},
-          {"header_contexts", run_header_contexts, make_header_contexts, 2000}};
+          {"header_contexts", run_header_contexts, make_header_contexts, 2000},
+          {"trunk_header_contexts", run_trunk_header_contexts, make_trunk_header_contexts, 2000}};
 }
 
 }  // namespace wovenline
