@@ -4,6 +4,7 @@
 #include <map>
 
 #include "link/link.h"
+#include "relay/duplicate_offers.h"
 #include "relay/forwarding.h"
 
 namespace wovenline {
@@ -29,6 +30,8 @@ class Forwarder {
   void forward_packet(Packet& packet);
   // Sends what is unacknowledged on link, which belongs to lane, around it. It has just become suspect or overloaded.
   void replay_unacknowledged(const TrunkConnection& lane, Link& link);
+  // The egress lacks the original of a duplicate that this worker has offered.
+  void send_requested_duplicate(uint16_t packet_index);
 
   // Sends the deferred packets that are due.
   void poll();
@@ -64,6 +67,8 @@ class Forwarder {
   HopResult try_next_hop(Packet& packet);
   HopResult try_delivery(Packet& packet);
   void send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop_delay);
+  // Stores packet, unless lane must send it whole.
+  std::optional<DuplicateOffer> make_offer(TrunkConnection& lane, const Packet& packet, Instant latest_departure);
   // Decides about a packet with a fault, and sends what stays on the hop. Returns the other sends.
   SendList resolve_fault(const Packet& packet, const HopResult& hop);
   // Each send waits for replay_delay, as far as its deadline allows.
@@ -76,6 +81,7 @@ class Forwarder {
   TrunkTable& trunks_;
   RelayMessageHandler& relay_messages_;
   Instant last_media_time_ = kDistantPast;
+  DuplicateStore offered_duplicates_;
   std::multimap<Instant, DeferredSend> deferred_sends_;
 };
 

@@ -49,6 +49,12 @@ void RelayMessageHandler::withdraw_stale_close(CallId call_id, ParticipantIndex 
   publish_location(call_id, participant, {{.instance_id = instance_id}});
 }
 
+void RelayMessageHandler::request_duplicate(const PacketHeader& offer_header, const DuplicateOffer& offer) {
+  if (offer_header.hop_index == 0) return worker_.increment_counter(RelayCounter::kMalformedMessages);
+  send_message({offer_header.route.back(), offer_header.route[offer_header.hop_index - 1]}, offer.worker_index, 0,
+               DuplicateRequest{offer.packet_index});
+}
+
 void RelayMessageHandler::receive_packet(const Packet& packet) {
   if (has_unknown_type<RelayMessage>(packet.body)) return;
   const std::optional<RelayMessage> message = decode_message<RelayMessage>(packet.body);
@@ -111,6 +117,10 @@ void RelayMessageHandler::handle_message(const PacketHeader& header, const Locat
 
 void RelayMessageHandler::handle_message(const PacketHeader& header, const BottleneckNotice& notice) {
   worker_.paths.record_bottleneck(worker_.now, header.route.front(), notice.next_hop, notice.load);
+}
+
+void RelayMessageHandler::handle_message(const PacketHeader& /*header*/, const DuplicateRequest& request) {
+  forwarder_.send_requested_duplicate(request.packet_index);
 }
 
 void RelayMessageHandler::send_notice(const PacketHeader& probe_header, const TrunkConnection& next_lane) {

@@ -9,6 +9,7 @@
 namespace wovenline {
 
 class CallerTable;
+struct DuplicateOffer;
 class Forwarder;
 struct WorkerContext;
 class TrunkConnection;
@@ -23,6 +24,9 @@ class RelayMessageHandler {
   void publish_location(CallId call_id, ParticipantIndex participant, const LocationRequest& request);
   // The instance instance_id is in the call. Withdraws the close of any other one, if this relay has stored it.
   void withdraw_stale_close(CallId call_id, ParticipantIndex participant, uint32_t instance_id);
+
+  // Asks the previous relay of offer_header's route for the packet.
+  void request_duplicate(const PacketHeader& offer_header, const DuplicateOffer& offer);
 
   // When a probe that relay had sent last arrived, or kDistantPast.
   Instant get_last_probe_time(RelayId relay) const {
@@ -42,6 +46,7 @@ class RelayMessageHandler {
   void handle_message(const PacketHeader& header, const LocationRequest& request);
   void handle_message(const PacketHeader& header, const LocationReply& reply);
   void handle_message(const PacketHeader& header, const BottleneckNotice& notice);
+  void handle_message(const PacketHeader& header, const DuplicateRequest& request);
 
   void send_notice(const PacketHeader& probe_header, const TrunkConnection& next_lane);
   void send_message(const Route& route, CallId call_id, ParticipantIndex sender, const RelayMessage& message);

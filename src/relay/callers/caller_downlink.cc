@@ -79,6 +79,10 @@ void CallerSession::send_to_caller(Packet& packet) {
   }
 }
 
+bool CallerSession::has_received_audio(const PacketHeader& header) const {
+  return recent_audio_.contains_packet(worker_.now, header);
+}
+
 // The wait must leave time for two retransmissions.
 bool CallerSession::may_defer_media(const PacketHeader& header, const MessageOptions& options) const {
   const bool saves_needed_cpu = is_video(header.stream)

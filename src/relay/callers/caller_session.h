@@ -38,6 +38,7 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
 
   // Sends a packet that has reached its egress. Returns false if the caller has stopped answering.
   bool deliver_packet(Packet& packet);
+  bool has_received_audio(const PacketHeader& header) const;
   void send_message(const DownlinkMessage& message) { selected_link_->send_message(message); }
   void apply_rate_update(const RateUpdate& update);
   // Tells the caller whether the relay is draining.

@@ -32,6 +32,11 @@ class RecentAudio {
     return is_new;
   }
 
+  bool contains_packet(Instant now, const PacketHeader& header) const {
+    const auto age = static_cast<uint16_t>(highest_ - header.sequence);
+    return now - packet_time_ <= kLifetime && header.epoch == epoch_ && age < kWindowSize && seen_.test(age);
+  }
+
   bool has_several_ingresses(Instant now) const { return now - ingress_change_time_ < kDeliveryDeadline; }
 
  private:

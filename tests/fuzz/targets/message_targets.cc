@@ -6,10 +6,10 @@
 #include "fuzz/targets/fuzz_target.h"
 #include "link/rate/trunk/region_pair_controller.h"
 #include "wire/header_compression.h"
-#include "wire/trunk_header_compression.h"
 #include "wire/load_report.h"
 #include "wire/peer_messages.h"
 #include "wire/relay_messages.h"
+#include "wire/trunk_header_compression.h"
 
 namespace wovenline {
 namespace {

@@ -1,0 +1,59 @@
+#include "relay/duplicate_offers.h"
+
+namespace wovenline {
+namespace {
+
+// A requested packet leaves this much time for jitter and the error of its delay ahead.
+constexpr Duration kSlackMargin = 40ms;
+// From this loss on, the slack must also cover two retransmissions among the offer, the request and the packet.
+constexpr double kMinRetransmissionLoss = 0.005;
+constexpr int kLossyRoundTripCount = 3;
+
+// A request delays its packet by a round trip. Three consecutive ones show that the original's path is failing, and
+// suspend the offers until a failover has ended.
+constexpr double kRequestGain = 1.0 / 32;
+constexpr double kMaxRequestedFraction = 0.08;
+constexpr Duration kSuspensionTime = 2s;
+
+}  // namespace
+
+std::optional<uint16_t> DuplicateStore::add_packet(Instant now, const OfferedPacket& offered, Instant expiry_time) {
+  const Packet& packet = offered.packet;
+  for (; !entries_.empty() && entries_.front().expiry_time < now; entries_.pop_front())
+    entries_.front().message = ByteVector();
+  if (entries_.size() >= kMaxPacketCount) return std::nullopt;
+  PacketHeaderBuffer buffer;
+  const Bytes header = encode_packet_header(packet.header, buffer);
+  ByteVector message(header.size() + packet.body.size());
+  ByteWriter writer(message);
+  writer.write_bytes(header);
+  writer.write_bytes(packet.body);
+  return static_cast<uint16_t>(entries_.push_back({std::move(message), offered.lane_key, expiry_time}));
+}
+
+std::optional<OfferedPacket> DuplicateStore::find_packet(Instant now, uint16_t packet_index) const {
+  const uint64_t index = entries_.get_begin_index() + static_cast<uint16_t>(packet_index - entries_.get_begin_index());
+  if (!entries_.contains(index) || entries_[index].expiry_time < now) return std::nullopt;
+  const std::optional<Packet> packet = parse_packet(entries_[index].message);
+  if (!packet) return std::nullopt;
+  return OfferedPacket{*packet, entries_[index].lane_key};
+}
+
+void OfferPolicy::set_link_statistics(const LinkStatistics& statistics) {
+  const int round_trip_count = statistics.recent_loss_fraction < kMinRetransmissionLoss ? 1 : kLossyRoundTripCount;
+  min_slack_ = round_trip_count * statistics.round_trip_time + kSlackMargin;
+}
+
+bool OfferPolicy::try_offer(Instant now, Duration slack) {
+  if (slack < min_slack_ || now < next_offer_time_) return false;
+  // The floor avoids subnormal arithmetic.
+  requested_fraction_ = std::max(requested_fraction_ * (1 - kRequestGain), kMaxRequestedFraction / 1000);
+  return true;
+}
+
+void OfferPolicy::record_request(Instant now) {
+  requested_fraction_ = std::min(requested_fraction_ + kRequestGain, kMaxRequestedFraction);
+  if (requested_fraction_ == kMaxRequestedFraction) next_offer_time_ = now + kSuspensionTime;
+}
+
+}  // namespace wovenline
