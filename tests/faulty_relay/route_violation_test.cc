@@ -3,7 +3,7 @@
 
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/simulation.h"
-#include "wire/packet.h"
+#include "wire/trunk_header_compression.h"
 
 namespace wovenline {
 namespace {
@@ -58,15 +58,18 @@ TEST(RouteViolation, RelaysThatCheckRoutesDropSuchPackets) {
 
 }  // namespace
 
-Bytes call_real_encode(const PacketHeader&, PacketHeaderBuffer&) __asm__("__real_" ENCODE_SYMBOL);
-Bytes intercept_encode(const PacketHeader&, PacketHeaderBuffer&) __asm__("__wrap_" ENCODE_SYMBOL);
+TrunkHeaderEncoder::Output call_real_encode(TrunkHeaderEncoder*, Instant, const PacketHeader&,
+                                            PacketHeaderBuffer&) __asm__("__real_" ENCODE_SYMBOL);
+TrunkHeaderEncoder::Output intercept_encode(TrunkHeaderEncoder*, Instant, const PacketHeader&,
+                                            PacketHeaderBuffer&) __asm__("__wrap_" ENCODE_SYMBOL);
 bool call_real_validation(const Route&) __asm__("__real_" VALIDATE_SYMBOL);
 bool intercept_validation(const Route&) __asm__("__wrap_" VALIDATE_SYMBOL);
 
-Bytes intercept_encode(const PacketHeader& header, PacketHeaderBuffer& buffer) {
+TrunkHeaderEncoder::Output intercept_encode(TrunkHeaderEncoder* encoder, Instant now, const PacketHeader& header,
+                                            PacketHeaderBuffer& buffer) {
   PacketHeader faulty_header = header;
   if (is_video(header.stream) && header.route == Route{1, 3, 2}) faulty_header.route = faults.route;
-  return call_real_encode(faulty_header, buffer);
+  return call_real_encode(encoder, now, faulty_header, buffer);
 }
 
 bool intercept_validation(const Route& route) { return faults.skips_route_check || call_real_validation(route); }
