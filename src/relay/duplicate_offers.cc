@@ -9,11 +9,13 @@ constexpr Duration kSlackMargin = 40ms;
 constexpr double kMinRetransmissionLoss = 0.005;
 constexpr int kLossyRoundTripCount = 3;
 
-// A request delays its packet by a round trip. Three consecutive ones show that the original's path is failing, and
-// suspend the offers until a failover has ended.
-constexpr double kRequestGain = 1.0 / 32;
-constexpr double kMaxRequestedFraction = 0.08;
+// A request delays its packet by a round trip. This many, and this fraction of the offers, show that the original's
+// path is failing, and suspend the offers until a failover has ended.
+constexpr float kMinRequestCount = 2;
+constexpr float kMaxRequestedFraction = 0.04F;
 constexpr Duration kSuspensionTime = 2s;
+// The counts of a thin lane decay only from here on.
+constexpr float kMinOfferCount = 50;
 
 }  // namespace
 
@@ -39,21 +41,24 @@ std::optional<OfferedPacket> DuplicateStore::find_packet(Instant now, uint16_t p
   return OfferedPacket{*packet, entries_[index].lane_key};
 }
 
-void OfferPolicy::set_link_statistics(const LinkStatistics& statistics) {
+void OfferPolicy::update_link_statistics(const LinkStatistics& statistics) {
   const int round_trip_count = statistics.recent_loss_fraction < kMinRetransmissionLoss ? 1 : kLossyRoundTripCount;
   min_slack_ = round_trip_count * statistics.round_trip_time + kSlackMargin;
+  if (offer_count_ < kMinOfferCount) return;
+  offer_count_ /= 2;
+  request_count_ /= 2;
 }
 
 bool OfferPolicy::try_offer(Instant now, Duration slack) {
   if (slack < min_slack_ || now < next_offer_time_) return false;
-  // The floor avoids subnormal arithmetic.
-  requested_fraction_ = std::max(requested_fraction_ * (1 - kRequestGain), kMaxRequestedFraction / 1000);
+  ++offer_count_;
   return true;
 }
 
 void OfferPolicy::record_request(Instant now) {
-  requested_fraction_ = std::min(requested_fraction_ + kRequestGain, kMaxRequestedFraction);
-  if (requested_fraction_ == kMaxRequestedFraction) next_offer_time_ = now + kSuspensionTime;
+  if (++request_count_ < std::max(kMinRequestCount, kMaxRequestedFraction * offer_count_)) return;
+  next_offer_time_ = now + kSuspensionTime;
+  request_count_ = 0;
 }
 
 }  // namespace wovenline

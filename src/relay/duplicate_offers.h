@@ -30,10 +30,10 @@ inline std::optional<DuplicateOffer> parse_duplicate_offer(const Packet& packet)
   return DuplicateOffer{reader.read<uint8_t>(), reader.read<uint16_t>()};
 }
 
-// Whether header is that of a duplicate at the receiver's standby, whose next hop is the egress.
-inline bool is_duplicate_at_standby(const PacketHeader& header) {
-  return header.is_duplicate && header.stream == Stream::kAudio && header.hop_index > 0 &&
-         header.hop_index + 2U == header.route.size() && header.alternates.contains(header.route[header.hop_index]);
+// Whether header is that of a duplicate whose original is expected to arrive, and whose next hop is the egress.
+inline bool may_offer_duplicate(const PacketHeader& header) {
+  return header.is_duplicate && header.has_duplicate && header.stream == Stream::kAudio && header.hop_index > 0 &&
+         header.hop_index + 2U == header.route.size();
 }
 
 struct OfferedPacket {
@@ -67,15 +67,17 @@ class DuplicateStore {
 // Decides whether a lane sends offers or whole duplicates.
 class OfferPolicy {
  public:
-  void set_link_statistics(const LinkStatistics& statistics);
+  // Call about every 100 ms.
+  void update_link_statistics(const LinkStatistics& statistics);
   // slack is the time until the duplicate's latest departure. A result of true counts as an offer.
   bool try_offer(Instant now, Duration slack);
   void record_request(Instant now);
 
  private:
   Duration min_slack_ = Duration::max();
-  // Of the recent offers.
-  double requested_fraction_ = 0;
+  // Recent ones, with older ones decayed.
+  float offer_count_ = 0;
+  float request_count_ = 0;
   Instant next_offer_time_ = kDistantPast;
 };
 

@@ -69,6 +69,7 @@ class Forwarder {
   void send_on_lane(TrunkConnection& lane, Packet& packet, Duration hop_delay);
   // Stores packet, unless lane must send it whole.
   std::optional<DuplicateOffer> make_offer(TrunkConnection& lane, const Packet& packet, Instant latest_departure);
+  void request_duplicate(const Packet& packet, const DuplicateOffer& offer);
   // Decides about a packet with a fault, and sends what stays on the hop. Returns the other sends.
   SendList resolve_fault(const Packet& packet, const HopResult& hop);
   // Each send waits for replay_delay, as far as its deadline allows.

@@ -133,6 +133,7 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
   const RelayId suspect_egress = state.suspicion.egress;
   if (!may_duplicate(header, view)) return sends;
   std::optional<PacketSend> duplicate;
+  bool expects_original = false;
   // The caller asks for a duplicate to its second target.
   if (header.has_duplicate && standby != kNoRelay)
     duplicate = reroute_packet(make_send({path.route.front()}, {}).header, standby, kNoRelay, view);
@@ -145,6 +146,8 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
       if ((suspect_egress == kNoRelay || header.alternates.contains(route.back())) &&
           (protection->bypasses_bottleneck || path.audio_copy_route.empty())) {
         duplicate = make_send(route, protection->delay);
+        expects_original =
+            suspect_egress == kNoRelay && path.audio_copy_route.empty() && path.priority_limit == kNoPriorityLimit;
       }
     }
   }
@@ -153,6 +156,7 @@ SendList decide_at_ingress(const PacketHeader& header, const PathChoice& path, c
     duplicate = route_standby_copy(make_send({path.route.front()}, {}).header, state.suspicion, view);
   }
   if (duplicate) add_duplicate(sends, *duplicate);
+  if (expects_original && view.paths.offers_duplicates()) sends[1].header.has_duplicate = true;
   return sends;
 }
 

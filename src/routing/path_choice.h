@@ -17,6 +17,9 @@ struct PathSelectorConfig {
   // Sends audio on a second route all the time when its path is too long to fail over within the deadline. That about
   // doubles the trunk bytes of such audio; see journal/failover.md.
   bool protect_long_paths = true;
+  // The last hop of that route carries a packet only on request. False spends a third more bytes on such audio, and
+  // hides a fault one round trip of that hop sooner (journal/trunk-bytes.md).
+  bool offer_duplicates = true;
   // kAdaptive copies audio to a second path while its own is suspect or too lossy to repair. kAlways also bridges long
   // outages from their start, but doubles audio's trunk bytes; turn it on if links often fail for 50 ms or more. kOff
   // is for comparisons; see journal/link-repair.md.

@@ -80,7 +80,7 @@ void CallerSession::send_to_caller(Packet& packet) {
 }
 
 bool CallerSession::has_received_audio(const PacketHeader& header) const {
-  return recent_audio_.contains_packet(worker_.now, header);
+  return recent_audio_.contains_packet(worker_.now, header) && !recent_audio_.has_several_ingresses(worker_.now);
 }
 
 // The wait must leave time for two retransmissions.

@@ -34,6 +34,7 @@ void read_tuning(const TomlTable& table, LinkTuning& link, PathSelectorConfig& p
       table.get_number("max_splitting_loss_percent", 0, 100, 100 * link.max_splitting_loss_fraction) / 100;
   paths.ramp_moved_video = table.get_boolean("ramp_moved_video", paths.ramp_moved_video);
   paths.protect_long_paths = table.get_boolean("protect_long_paths", paths.protect_long_paths);
+  paths.offer_duplicates = table.get_boolean("offer_duplicates", paths.offer_duplicates);
   link.video_deferral_cpu_load = table.get_number("video_deferral_cpu_load", 0, 1, link.video_deferral_cpu_load);
   paths.two_path_copies = read_two_path_copy_mode(table, paths.two_path_copies);
   paths.always_best_path = table.get_boolean("always_best_path", paths.always_best_path);
