@@ -43,11 +43,14 @@ struct MessageOptions {
   bool deferrable = false;
   // The message also travels on another route. It is retransmitted, but never copied, and earns no repair credit.
   bool is_duplicate = false;
-  // The message is the original of such a duplicate, which stands in for its redundancy under light loss.
+  // The message is the original of such a duplicate, which stands in for its redundancy on a clean link. With
+  // is_duplicate, the original is expected to arrive.
   bool has_duplicate = false;
   // More of the same video frame may follow. The frame leaves in one batch, kFramePartGap after its last part and at
   // most kMaxFrameWait after its first, or earlier with other traffic.
   bool is_frame_part = false;
+  // The message has the priority of audio, but no jitter buffer waits for it.
+  bool is_report = false;
 };
 
 using MessageVisitor = std::function<void(Bytes, const MessageOptions&)>;

@@ -24,6 +24,7 @@ struct StoredMessage {
   uint8_t hops_ahead = 0;
   bool is_duplicate = false;
   bool has_duplicate = false;
+  bool is_report = false;
   bool is_handed_over = false;
 
   Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
@@ -158,7 +159,8 @@ class MessageStore {
                               traffic_class,
                               options.hops_ahead,
                               options.is_duplicate,
-                              options.has_duplicate};
+                              options.has_duplicate,
+                              options.is_report};
     std::copy(body.begin(), body.end(), std::copy(header.begin(), header.end(), bytes + sizeof(StoredMessage)));
     log.add_unacknowledged_bytes(offset, size);
     log.prefetch_ahead(record_size);

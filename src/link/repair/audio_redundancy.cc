@@ -13,10 +13,9 @@ namespace {
 // adds one, and a received one subtracts the ratio. All missing symbols are recovered when the deficit reaches zero.
 constexpr size_t kUnitsPerSymbol = 8;
 constexpr size_t kMaxDeficit = 16 * kUnitsPerSymbol;
-constexpr std::array<float, 11> kRatios{0, 0.125, 0.25, 0.375, 0.5, 0.625, 0.75, 1, 1.5, 2, 3};
+constexpr std::array<float, 11> kRatios{0, 0.125, 0.25, 0.375, 0.5, 0.625, 0.75, 1, 1.5, 2, kMaxAudioRedundancy};
 // A longer window recovers little more.
 constexpr size_t kMaxParityStepCount = 32;
-constexpr uint8_t kMaxCopyCount = 3;
 // Of the correlation between the losses of consecutive datagrams, which lies between 0 and 1.
 constexpr size_t kCorrelationLevelCount = 11;
 
@@ -132,7 +131,7 @@ AudioRedundancy choose_audio_redundancy(const AudioRepairProblem& problem) {
   // Parity recovers nothing of an outage until it can recover all of it, so copies are faster under bursts.
   const double spacing_steps = std::max(std::round(problem.burst_steps), 1.0);
   const double copy_loss = std::lerp(kLossLevels[problem.loss_level], 1.0, get_correlation(problem, spacing_steps));
-  for (uint8_t count = 1; count <= kMaxCopyCount && count * spacing_steps <= problem.max_delay_steps; ++count) {
+  for (uint8_t count = 1; count <= kMaxAudioRedundancy && count * spacing_steps <= problem.max_delay_steps; ++count) {
     const double cost = get_copy_cost(problem, count, spacing_steps, copy_loss);
     if (cost < best.cost) best = {.copy_count = count, .copy_spacing_steps = spacing_steps, .cost = cost};
   }

@@ -7,6 +7,9 @@
 
 namespace wovenline {
 
+// The most copies or parity symbols per source.
+inline constexpr uint8_t kMaxAudioRedundancy = 3;
+
 struct AudioRepairProblem {
   // See LossProfile.
   uint8_t loss_level = 0;

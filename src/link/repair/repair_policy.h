@@ -64,6 +64,18 @@ class RepairPolicy {
   RepairPlan plan_transmission(const RepairRequest& request);
 
  private:
+  // What plan_audio_redundancy has last computed. It serves the next packets with about the same slack.
+  struct AudioChoice {
+    Duration slack{};
+    Duration step{};
+    Duration parity_window{};
+    // Empty if the redundancy table has the better plan.
+    AudioRedundancy redundancy;
+    uint8_t table_copy_count = 0;
+    uint8_t similar_hops = 0;
+    bool allows_parity = false;
+  };
+
   // A usual queue of 50 ms, and the margins of the slack.
   static constexpr Duration kQueueAllowance = 60ms;
 
@@ -76,6 +88,10 @@ class RepairPolicy {
   // Returns nullopt if audio with this slack should rely on copies and retransmission.
   std::optional<RepairPlan> plan_audio_parity(size_t size, Duration slack, uint8_t similar_hops);
   bool is_loss_predictable() const;
+  bool is_audio_cheap() const { return conditions_.has_spare_rate_for_audio && is_audio_share_low_; }
+  // Whether the lane is so busy that audio is recovered as soon by the blocks that video uses.
+  bool can_protect_audio_by_blocks(Duration slack) const;
+  const AudioChoice& get_audio_choice(Duration slack, uint8_t similar_hops, bool allows_parity);
   // Plans parity or copies inside later datagrams. Returns false if the redundancy table has the better plan.
   bool plan_audio_redundancy(Duration slack, uint8_t similar_hops, bool allows_parity, RepairPlan& plan);
   // Sets the count and timing of the copies, which should leave within allowance.
@@ -93,9 +109,11 @@ class RepairPolicy {
   Duration audio_interval_ = 20ms;
   Instant last_audio_time_ = kDistantPast;
   Instant audio_parity_time_ = kDistantPast;
+  std::optional<AudioChoice> audio_choice_;
   float mean_parity_ratio_ = 1;
   // The planned original audio of the running rate interval.
   size_t audio_bytes_ = 0;
+  DataRate audio_rate_;
   bool is_audio_share_low_ = false;
   // The recent rate intervals in which the loss rose, with older ones decayed.
   double lossy_interval_count_ = 0;

@@ -1,5 +1,6 @@
 #include "link/rate/access/access_repair.h"
 
+#include <cmath>
 #include <utility>
 
 namespace wovenline {
@@ -16,6 +17,14 @@ constexpr double kMinRepeatLossFraction = 0.001;
 constexpr double kMaxUnverifiedLoss = 0.17;
 // From this multiple of the audio rate on, a bare report of each gap fits, and starts the repair 20 ms sooner.
 constexpr double kMinPromptAckGain = 1.3;
+// The estimate of a light loss falls to zero between its episodes, but a jitter buffer remembers each of them. So
+// repair assumes at least the mean over this time, to which a heavy loss adds no more than a light one.
+constexpr Duration kLossMemory = 20s;
+constexpr double kMaxRememberedLoss = 0.018;
+// Avoids subnormal arithmetic.
+constexpr double kMinRememberedLoss = 1e-6;
+// More than heartbeats and reports.
+constexpr DataRate kMinMediaRate = DataRate::from_kbit_s(25);
 
 // Redundancy may raise the rate to this multiple of the capacity, or without one of the highest rate so far.
 constexpr double kRedundancyUtilization = 0.9;
@@ -38,6 +47,15 @@ constexpr double kDatagramHeaderBytes = 55;
 constexpr Duration kMinimalRetransmissionMargin = 25ms;
 
 }  // namespace
+
+void AccessRepair::finish_rate_interval(Duration elapsed, DataRate send_rate) {
+  repair_.finish_rate_interval(elapsed, send_rate);
+  if (send_rate < kMinMediaRate) return;
+  media_duration_ = std::min(media_duration_, kLossMemory) + elapsed;
+  mean_loss_fraction_ = std::lerp(mean_loss_fraction_, std::min(path_loss_fraction_, kMaxRememberedLoss),
+                                  to_seconds(elapsed) / to_seconds(media_duration_));
+  if (mean_loss_fraction_ < kMinRememberedLoss) mean_loss_fraction_ = 0;
+}
 
 void AccessRepair::update_decision(const LinkSummary& summary, const AccessDemand& demand, const Conditions& conditions,
                                    LinkDecision& decision) {
@@ -111,6 +129,9 @@ void AccessRepair::set_repair_conditions(const LinkSummary& summary, const Acces
     repair.audio_loss_fraction = summary.loss.get_recent_loss_fraction();
     repair.loss_fraction = std::min(repair.audio_loss_fraction, conditions.random_loss_fraction +
                                                                     (decision.rate.capacity ? 0 : kMaxUnverifiedLoss));
+    path_loss_fraction_ = repair.loss_fraction;
+    repair.loss_fraction = std::max(repair.loss_fraction, mean_loss_fraction_);
+    repair.audio_loss_fraction = std::max(repair.audio_loss_fraction, mean_loss_fraction_);
     repair.has_spare_rate_for_audio = has_spare_rate_;
     if (demand.audio_rate > DataRate()) repair.max_audio_redundancy = credit_rate_ / demand.audio_rate;
   }

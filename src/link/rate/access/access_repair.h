@@ -24,7 +24,7 @@ class AccessRepair {
 
   AccessRepair(const LinkConfig& config, Instant now) : repair_(config), tuning_(config.tuning), update_time_(now) {}
 
-  void finish_rate_interval(Duration elapsed, DataRate send_rate) { repair_.finish_rate_interval(elapsed, send_rate); }
+  void finish_rate_interval(Duration elapsed, DataRate send_rate);
   // Call once decision.rate is set.
   void update_decision(const LinkSummary& summary, const AccessDemand& demand, const Conditions& conditions,
                        LinkDecision& decision);
@@ -44,6 +44,10 @@ class AccessRepair {
   Instant update_time_;
   // A token bucket for redundancy.
   DataRate credit_rate_;
+  // The latest loss that is no overflow, and its mean over the last media_duration_.
+  double path_loss_fraction_ = 0;
+  double mean_loss_fraction_ = 0;
+  Duration media_duration_{};
   double credit_bytes_ = 0;
   Duration added_round_trip_time_{};
   bool is_feedback_overdue_ = false;

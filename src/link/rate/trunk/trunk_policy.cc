@@ -82,6 +82,9 @@ constexpr int kMinDatagramSize = 450;
 constexpr double kMinBatchedAudioShare = 0.3;
 constexpr Duration kLimitedBatchDelay = 10ms;
 constexpr Duration kPolicedBatchDelay = 3ms;
+// The last datagram of a batch is half empty. A long trunk sends fewer batches, which adds about 1% to its delay.
+constexpr Duration kRoundTripPerBatchDelay = 70ms;
+constexpr int kMaxBatchDelayFactor = 3;
 
 // Copies included. With one video layer, audio sent twice is 28% of a call.
 constexpr double kMaxLowAudioShare = 0.35;
@@ -94,8 +97,9 @@ constexpr double kMaxAudioParityLoss = 0.18;
 constexpr double kMaxParityAudioShare = 0.7;
 // It may be the cause of a longer queue than this, and then obeys the lane's share.
 constexpr Duration kMaxEssentialParityDelay = 12ms;
-// Up to this loss, a duplicate on another route replaces redundancy. Audio stays at 98% even if that is shed.
-constexpr double kMaxDuplicateCoveredLoss = 0.02;
+// Up to this loss, a duplicate on another route replaces redundancy. A jitter buffer would wait for more
+// packets that the egress has to request.
+constexpr double kMaxDuplicateCoveredLoss = 0.001;
 // What the repair of audio assumes before an expected overflow.
 constexpr double kExpectedOverflowLoss = 0.25;
 constexpr Duration kExpectedRoundTripRise = 150ms;
@@ -221,6 +225,9 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
           ? kMaxCongestedAckLag
           : kMaxAckLag;
   decision.batch_delay = tuning_.trunk_batch_delay;
+  if (!allocation_.is_paced())
+    decision.batch_delay *=
+        std::clamp<int64_t>(summary.round_trip.get_minimum() / kRoundTripPerBatchDelay, 1, kMaxBatchDelayFactor);
   decision.max_unacknowledged_time =
       sampler.get_round_trip_time() + 4 * sampler.get_jitter() +
       (allocation_.is_paced() ? kMaxPacedAckLag : std::min(peak_ack_lag_ + kAckLagMargin, max_lag));
@@ -348,8 +355,8 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
 
 void TrunkPolicy::decide_repair(const LinkSummary& summary, RepairDecision& decision) const {
   repair_.fill_decision(decision);
-  decision.plans_duplicated_audio = allocation_.is_paced() || repair_.get_conditions().has_spare_rate_for_audio ||
-                                    repair_.get_conditions().audio_loss_fraction > kMaxDuplicateCoveredLoss;
+  decision.plans_duplicated_audio =
+      allocation_.is_paced() || repair_.get_conditions().audio_loss_fraction > kMaxDuplicateCoveredLoss;
   decision.is_audio_parity_essential =
       allocation_.expects_overflow || allocation_.load.queue_delay < kMaxEssentialParityDelay;
   decision.splits_messages = repair_.get_conditions().loss_fraction < tuning_.max_splitting_loss_fraction ||
