@@ -6,7 +6,7 @@ namespace {
 // A requested packet leaves this much time for jitter and the error of its delay ahead.
 constexpr Duration kSlackMargin = 40ms;
 // From this loss on, the slack must also cover two retransmissions among the offer, the request and the packet.
-constexpr double kMinRetransmissionLoss = 0.005;
+constexpr double kMinRetransmissionLoss = 0.025;
 constexpr int kLossyRoundTripCount = 3;
 
 // A request delays its packet by a round trip. This many, and this fraction of the offers, show that the original's

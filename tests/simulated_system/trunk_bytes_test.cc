@@ -1,0 +1,72 @@
+// The bytes of audio on a long trunk with a protection route, and the faults that this route must still hide.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/simulation.h"
+
+namespace wovenline {
+namespace {
+
+// The only relay of region x, which is every caller's standby.
+constexpr RelayIndex kStandbyIndex = 2;
+
+struct Outcome {
+  Json report;
+  uint64_t offer_count = 0;
+  uint64_t request_count = 0;
+};
+
+Outcome simulate_long_trunk(int call_count, std::string_view settings) {
+  Simulation simulation(parse_scenario(fmt::format(R"(duration_s = 8
+regions = [{{ name = "a" }}, {{ name = "b" }}, {{ name = "x" }}]
+links = [{{ between = ["a", "b"], delay_ms = 110 }}, {{ between = ["a", "x"], delay_ms = 62 }},
+         {{ between = ["x", "b"], delay_ms = 62 }}]
+calls = [{{ name = "main", count = {}, from = "a", to = "b", video_kbit_s = [], access = {{ delay_ms = 20 }} }}]
+windows = [{{ name = "late", from_s = 4, until_s = 6 }}]
+{})",
+                                                   call_count, settings),
+                                       "test.toml"),
+                        1);
+  simulation.run_until(7s);
+  const RelayCounters counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
+  Outcome outcome{simulation.finish_run(), counters[static_cast<size_t>(RelayCounter::kOfferedDuplicates)],
+                  counters[static_cast<size_t>(RelayCounter::kRequestedDuplicates)]};
+  EXPECT_EQ(outcome.report["exit_status"], 0) << outcome.report["violations"];
+  return outcome;
+}
+
+double get_wire_cost(const Outcome& outcome) {
+  return outcome.report["windows"]["late"]["wire"]["total_bytes_per_payload_byte"];
+}
+
+TEST(TrunkBytes, HealthyPathSendsOnlyOffersOnTheLastHopOfItsProtection) {
+  const Outcome outcome = simulate_long_trunk(60, "");
+  EXPECT_GT(outcome.offer_count, 30'000);
+  EXPECT_EQ(outcome.request_count, 0);
+  EXPECT_LT(get_wire_cost(outcome), 3.1);
+}
+
+TEST(TrunkBytes, TuningTurnsOffersOff) {
+  EXPECT_EQ(simulate_long_trunk(2, "tuning = { offer_duplicates = false }").offer_count, 0);
+}
+
+TEST(TrunkBytes, RequestedDuplicatesHideACutWithAnyWorkerCount) {
+  for (const int worker_count : {1, 3}) {
+    const Outcome outcome = simulate_long_trunk(10, fmt::format(R"(mesh = {{ relay_workers = {} }}
+events = [{{ at_s = 4, action = "cut_link", between = ["a", "b"] }}])",
+                                                                worker_count));
+    EXPECT_GT(outcome.request_count, 0) << worker_count;
+    EXPECT_EQ(outcome.report["audio"]["on_time_percent"], 100) << worker_count;
+  }
+}
+
+TEST(TrunkBytes, BusyTrunkRepairsLightLossOfAudioWithSmallParity) {
+  const Outcome outcome = simulate_long_trunk(150, R"(tuning = { protect_long_paths = false }
+events = [{ at_s = 0, action = "brownout", region = "a", loss_percent = 1 }])");
+  EXPECT_GT(outcome.report["windows"]["late"]["audio"]["on_time_percent"], 99.9);
+  EXPECT_LT(outcome.report["windows"]["late"]["wire"]["bytes_per_payload_byte"], 1.8);
+}
+
+}  // namespace
+}  // namespace wovenline
