@@ -28,8 +28,12 @@ windows = [{{ name = "late", from_s = 4, until_s = 6 }}]
                                                    call_count, settings),
                                        "test.toml"),
                         1);
+  // Until a receiver has attached, its egress requests every duplicate.
+  simulation.run_until(2s);
+  const RelayCounters initial_counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
   simulation.run_until(7s);
-  const RelayCounters counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
+  RelayCounters counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
+  std::ranges::transform(counters, initial_counters, counters.begin(), std::minus());
   Outcome outcome{simulation.finish_run(), counters[static_cast<size_t>(RelayCounter::kOfferedDuplicates)],
                   counters[static_cast<size_t>(RelayCounter::kRequestedDuplicates)]};
   EXPECT_EQ(outcome.report["exit_status"], 0) << outcome.report["violations"];
@@ -42,7 +46,7 @@ double get_wire_cost(const Outcome& outcome) {
 
 TEST(TrunkBytes, HealthyPathSendsOnlyOffersOnTheLastHopOfItsProtection) {
   const Outcome outcome = simulate_long_trunk(60, "");
-  EXPECT_GT(outcome.offer_count, 30'000);
+  EXPECT_GT(outcome.offer_count, 29'000);
   EXPECT_EQ(outcome.request_count, 0);
   EXPECT_LT(get_wire_cost(outcome), 3.1);
 }

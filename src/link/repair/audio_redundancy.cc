@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kUnitsPerSymbol = 8;
 constexpr size_t kMaxDeficit = 16 * kUnitsPerSymbol;
 constexpr std::array<float, 11> kRatios{0, 0.125, 0.25, 0.375, 0.5, 0.625, 0.75, 1, 1.5, 2, kMaxAudioRedundancy};
+// Relative to a copy. A symbol is as large as the largest source, and has a prefix, a trailer and its arithmetic.
+constexpr double kParitySymbolCost = 1.3;
 // A longer window recovers little more.
 constexpr size_t kMaxParityStepCount = 32;
 // Of the correlation between the losses of consecutive datagrams, which lies between 0 and 1.
@@ -124,7 +126,7 @@ AudioRedundancy choose_audio_redundancy(const AudioRepairProblem& problem) {
     const double playout_steps =
         waited.playout_steps + (problem.max_delay_steps - static_cast<double>(wait_step_count)) *
                                    get_wait_probability(waited.missing_probability);
-    const double cost = kRatios[index] + playout_steps * problem.delay_cost +
+    const double cost = kRatios[index] * kParitySymbolCost + playout_steps * problem.delay_cost +
                         curve[window_steps].missing_probability * problem.failure_cost;
     if (cost < best.cost) best = {.parity_ratio = kRatios[index], .cost = cost};
   }

@@ -225,7 +225,9 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
           ? kMaxCongestedAckLag
           : kMaxAckLag;
   decision.batch_delay = tuning_.trunk_batch_delay;
-  if (!allocation_.is_paced())
+  // Fewer datagrams would weaken the parity inside them, and delay the reports of heavy loss.
+  if (!allocation_.is_paced() && summary.loss.get_delivered_count() > 0 &&
+      !repair_.relies_on_inline_parity(summary.now) && summary.loss.get_recent_loss_fraction() < kMinLastingLoss)
     decision.batch_delay *=
         std::clamp<int64_t>(summary.round_trip.get_minimum() / kRoundTripPerBatchDelay, 1, kMaxBatchDelayFactor);
   decision.max_unacknowledged_time =
