@@ -39,12 +39,16 @@ constexpr Duration kMinRecoveryBurstTime = 100ms;
 double get_max_utilization(Duration delay) {
   return std::max(1 + to_seconds(kMaxQueueDelay - delay) / to_seconds(kQueueHorizon), kMinDrainUtilization);
 }
+// Without audio's redundancy the load falls by up to 40%, which must not end the state.
+constexpr double kBusyStartLoad = 0.6;
+constexpr double kBusyEndLoad = 0.3;
 
 }  // namespace
 
 bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   const CpuService previous_service = service_;
   if (!sample.is_probe) load_ += kLoadSmoothing * (sample.load - load_);
+  is_busy_ = load_ > (is_busy_ ? kBusyEndLoad : kBusyStartLoad);
   if (now >= resume_deadline_) resuming_level_ = kLevelCount;
   estimator_.record_sample(sample, is_shedding());
   demand_.record_sample(sample, {service_.limit, is_overloaded(now)}, resuming_level_, now < stop_deadline_);

@@ -159,6 +159,7 @@ size_t RelayConnection::run_maintenance() {
   measure_link();
   apply_role();
   if (context_.now >= next_heartbeat_time_) send_heartbeat();
+  get_policy().set_relay_busy(state_.is_relay_busy);
   link_->set_overload({}, state_.service.relay_overloaded);
   const uint64_t sent_bytes = link_->get_statistics().sent_bytes;
   return hello_bytes + sent_bytes - std::exchange(reported_link_bytes_, sent_bytes);

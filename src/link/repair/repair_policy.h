@@ -33,6 +33,9 @@ struct RepairConditions {
   bool allows_control_copies = true;
   // False while a trunk sheds audio or sends the backlog of an outage, which leaves no room for copies.
   bool allows_copies = true;
+  // The link's relay needs its CPU for more calls. Under light loss, audio then gets redundancy only for its deadline,
+  // and none against playout delay.
+  bool is_relay_busy = false;
 
   // Shorter bursts are within the noise of the estimate under independent loss.
   bool needs_interleaving() const { return burst_duration > 2ms; }
@@ -88,6 +91,7 @@ class RepairPolicy {
   // Returns nullopt if audio with this slack should rely on copies and retransmission.
   std::optional<RepairPlan> plan_audio_parity(size_t size, Duration slack, uint8_t similar_hops);
   bool is_loss_predictable() const;
+  bool saves_cpu() const { return conditions_.is_relay_busy && conditions_.audio_loss_fraction < max_unplanned_loss_; }
   bool is_audio_cheap() const { return conditions_.has_spare_rate_for_audio && is_audio_share_low_; }
   // Whether the lane is so busy that audio is recovered as soon by the blocks that video uses.
   bool can_protect_audio_by_blocks(Duration slack) const;

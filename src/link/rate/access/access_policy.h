@@ -32,6 +32,7 @@ class AccessPolicy final : public LinkPolicy {
   void set_video_demand(DataRate payload_rate) { video_demand_ = payload_rate; }
   // The admitted payload rate of its audio.
   void set_audio_demand(DataRate payload_rate) { audio_demand_ = payload_rate; }
+  void set_relay_busy(bool is_busy) { repair_.set_relay_busy(is_busy); }
   // Takes over what another relay has measured of the same last mile.
   void adopt_capacity(Instant now, DataRate capacity);
 

@@ -135,6 +135,7 @@ void AccessRepair::set_repair_conditions(const LinkSummary& summary, const Acces
     repair.has_spare_rate_for_audio = has_spare_rate_;
     if (demand.audio_rate > DataRate()) repair.max_audio_redundancy = credit_rate_ / demand.audio_rate;
   }
+  repair.is_relay_busy = is_relay_busy_;
   repair_.set_conditions(repair);
   repair_.fill_decision(decision.repair);
   decision.repair.splits_messages =

@@ -25,6 +25,8 @@ class AccessRepair {
   AccessRepair(const LinkConfig& config, Instant now) : repair_(config), tuning_(config.tuning), update_time_(now) {}
 
   void finish_rate_interval(Duration elapsed, DataRate send_rate);
+  // See RepairConditions::is_relay_busy.
+  void set_relay_busy(bool is_busy) { is_relay_busy_ = is_busy; }
   // Call once decision.rate is set.
   void update_decision(const LinkSummary& summary, const AccessDemand& demand, const Conditions& conditions,
                        LinkDecision& decision);
@@ -53,6 +55,7 @@ class AccessRepair {
   bool is_feedback_overdue_ = false;
   bool has_spare_rate_ = false;
   bool is_minimal_ = false;
+  bool is_relay_busy_ = false;
 };
 
 }  // namespace wovenline

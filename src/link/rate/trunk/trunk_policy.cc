@@ -343,6 +343,7 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
     conditions.round_duration += kExpectedRoundTripRise;
   }
   conditions.has_spare_rate_for_video = !is_paced;
+  conditions.is_relay_busy = is_relay_busy_;
   conditions.allows_control_copies = !is_paced;
   conditions.allows_copies = allows_redundancy() && !has_audio_surge(summary.now) && !is_filled_by_audio() &&
                              rate.priority_limit >= kOriginalAudioLimit;

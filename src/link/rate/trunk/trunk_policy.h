@@ -22,6 +22,8 @@ class TrunkPolicy : public LinkPolicy {
   RepairPlan plan_repair(const RepairRequest& request) override { return repair_.plan_transmission(request); }
 
   void set_allocation(Instant now, const TrunkAllocation& allocation);
+  // See RepairConditions::is_relay_busy.
+  void set_relay_busy(bool is_busy) { is_relay_busy_ = is_busy; }
   bool has_allocation(Instant now) const { return now - allocation_time_ <= kTrunkMessageLifetime; }
   const TrunkAllocation& get_allocation() const { return allocation_; }
   // True while the lane sheds audio, or loses or delays too much to repair it although acknowledgements arrive. That is
@@ -65,6 +67,7 @@ class TrunkPolicy : public LinkPolicy {
   Instant overload_end_time_ = kDistantPast;
   // The region pair's acknowledgements are delayed, and this lane has no timely one either.
   bool is_stalled_ = false;
+  bool is_relay_busy_ = false;
   // The lane sends the backlog of an outage, as do its siblings, with no measurement of the path.
   bool is_recovering_ = false;
   Instant suspicion_time_ = kNever;
