@@ -233,10 +233,10 @@ std::optional<Bytes> TrunkHeaderDecoder::receive_definition(Bytes message) {
   if (!packet || packet->header.route.empty() || slot_index >= kMaxSlotCount) return std::nullopt;
   if (slot_index >= slots_.size()) slots_.resize(std::bit_ceil(slot_index + 1U));
   TrunkHeaderContext& context = slots_[slot_index];
-  // A delayed definition must not replace a newer one. The sender ignores its acknowledgement.
+  // A delayed definition must not replace a newer one.
   if (context.route.empty() || static_cast<int16_t>(generation - context.generation) > 0)
     context = make_context(packet->header, generation);
-  return message.first(sizeof slot_index + sizeof generation);
+  return message.first(context.generation == generation ? sizeof slot_index + sizeof generation : 0);
 }
 
 }  // namespace wovenline

@@ -72,7 +72,8 @@ class TrunkHeaderEncoder : public TrunkHeaderTable {
 // The receiving direction of a lane.
 class TrunkHeaderDecoder : public TrunkHeaderTable {
  public:
-  // Returns the acknowledgement, which is a prefix of message, or nullopt if message is malformed.
+  // Returns the acknowledgement, which is a prefix of message, or nullopt if message is malformed. It is empty if the
+  // slot holds a newer context.
   std::optional<Bytes> receive_definition(Bytes message);
 };
 

@@ -85,7 +85,7 @@ TEST(TrunkHeaderCompression, IgnoresDelayedMessagesOfAReusedSlot) {
   EXPECT_EQ(lane.send_header(kStart + 12s, header), encode_full_header(header));
   ASSERT_EQ(ByteReader(lane.last_definition).read<uint16_t>(), ByteReader(old_definition).read<uint16_t>());
 
-  lane.decoder.receive_definition(old_definition);
+  EXPECT_TRUE(lane.decoder.receive_definition(old_definition).value().empty());
   EXPECT_EQ(lane.send_header(kStart + 12s, header).size(), kCompressedSize);
   EXPECT_FALSE(lane.decoder.expand_packet(old_message));
 }
