@@ -41,6 +41,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [One model for a trunk's capacity, loss and delay](trunk-path-model.md)
 - [Source ports of a trunk (K270)](trunk-source-ports.md)
 - [The bytes of audio on a long trunk](trunk-bytes.md)
+- [The link's figures up to release 0.1.0](link-figures.md)
 - [One model for a trunk's loss, and what a cut or a herd leaves behind](trunk-loss-model.md)
 - [Congestion control](congestion-control.md)
 - [The first half second of a bottleneck](congestion-onset.md)
