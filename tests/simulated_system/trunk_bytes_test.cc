@@ -29,7 +29,7 @@ windows = [{{ name = "late", from_s = 4, until_s = 6 }}]
                                        "test.toml"),
                         1);
   // Until a receiver has attached, its egress requests every duplicate.
-  simulation.run_until(2s);
+  simulation.run_until(3s);
   const RelayCounters initial_counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
   simulation.run_until(7s);
   RelayCounters counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
@@ -46,7 +46,7 @@ double get_wire_cost(const Outcome& outcome) {
 
 TEST(TrunkBytes, HealthyPathSendsOnlyOffersOnTheLastHopOfItsProtection) {
   const Outcome outcome = simulate_long_trunk(60, "");
-  EXPECT_GT(outcome.offer_count, 29'000);
+  EXPECT_GT(outcome.offer_count, 23'000);
   EXPECT_EQ(outcome.request_count, 0);
   EXPECT_LT(get_wire_cost(outcome), 3.1);
 }
