@@ -52,15 +52,20 @@ def take_sample(load: Load, pid: int) -> HubSample:
 
 def wait_for_trunks(load: Load, processes: list["subprocess.Popen[str]"], log_file: Path) -> None:
     deadline = time.monotonic() + START_TIMEOUT_S
+    state = "no status"
     while time.monotonic() < deadline and all(process.poll() is None for process in processes):
         time.sleep(0.2)
         try:
             status = fetch_status(load)
-        except OSError:
+        except OSError as error:
+            state = f"no status: {error}"
             continue
-        if status["ready"] and sum(link["usable"] for link in status["links"]) == load.leaves:
+        trunk_count = sum(link["usable"] for link in status["links"])
+        if status["ready"] and trunk_count == load.leaves:
             return
-    raise RuntimeError(f"the hub did not get its {load.leaves} trunks:\n{log_file.read_text()}")
+        state = f"ready: {status['ready']}, {trunk_count} of {len(status['links'])} trunks usable"
+    raise RuntimeError(f"the hub did not get its {load.leaves} trunks ({state}; exit codes of the hub and the leaves: "
+                       f"{[process.poll() for process in processes]}):\n{log_file.read_text()}")
 
 
 def summarize_hub(load: Load, first: HubSample, last: HubSample) -> dict[str, Any]:
