@@ -86,7 +86,7 @@ class LeafThread final : DatagramSink {
   LeafThread(const LoadPlan& plan, const PlannedLeaf& leaf, Relay& relay, size_t first_index)
       : plan_(plan), leaf_(leaf), relay_(relay), first_index_(first_index) {
     set_socket_option(socket_.get_fd(), SOL_SOCKET, SO_TIMESTAMP, 1);
-    if (!socket_.attach_steering_program(kSteeringByteOffset, leaf.thread_count))
+    if (!socket_.attach_steering_program(kSteeringByteOffset, leaf.thread_count, kWireVersion))
       throw std::runtime_error("the kernel refused the steering program");
     send_batch_.select_socket(socket_);
   }
