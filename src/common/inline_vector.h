@@ -21,33 +21,44 @@ class InlineVector {
   }
 
   void push_back(const Element& element) {
-    if (size_ < Capacity) elements_[size_++] = element;
+    if (size_ < Capacity) storage_.elements[size_++] = element;
   }
   void truncate(size_t size) { size_ = std::min<size_t>(size_, size); }
   void remove_element(const Element& element) { size_ = std::remove(begin(), end(), element) - begin(); }
 
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
-  Element* begin() { return elements_.data(); }
+  Element* begin() { return storage_.elements.data(); }
   Element* end() { return begin() + size_; }
-  const Element* begin() const { return elements_.data(); }
+  const Element* begin() const { return storage_.elements.data(); }
   const Element* end() const { return begin() + size_; }
-  Element& operator[](size_t index) { return elements_[index]; }
-  const Element& operator[](size_t index) const { return elements_[index]; }
-  const Element& front() const { return elements_[0]; }
-  const Element& back() const { return elements_[size_ - 1]; }
+  Element& operator[](size_t index) { return storage_.elements[index]; }
+  const Element& operator[](size_t index) const { return storage_.elements[index]; }
+  const Element& front() const { return storage_.elements[0]; }
+  const Element& back() const { return storage_.elements[size_ - 1]; }
   bool contains(const Element& element) const { return std::find(begin(), end(), element) != end(); }
   // The elements from first_index on.
   InlineVector get_suffix(size_t first_index) const {
     InlineVector suffix;
-    for (size_t index = first_index; index < size_; ++index) suffix.push_back(elements_[index]);
+    for (size_t index = first_index; index < size_; ++index) suffix.push_back(storage_.elements[index]);
     return suffix;
   }
 
   bool operator==(const InlineVector& other) const { return std::equal(begin(), end(), other.begin(), other.end()); }
 
  private:
-  std::array<Element, Capacity> elements_{};
+  struct InitializedStorage {
+    std::array<Element, Capacity> elements{};
+  };
+  union UninitializedStorage {
+    UninitializedStorage() {}  // NOLINT(modernize-use-equals-default)
+    std::array<Element, Capacity> elements;
+  };
+
+  // The packet path has large local vectors, whose initialization would cost more than their use.
+  std::conditional_t<(Capacity * sizeof(Element) >= 256 && std::is_trivially_copyable_v<Element>), UninitializedStorage,
+                     InitializedStorage>
+      storage_;
   uint8_t size_ = 0;
 };
 
