@@ -11,7 +11,9 @@ The default capacity was 10,000 callers on any host. Two real relays with 4% of 
   looked that cheap. So passes and work have a factor each, and each absorbs the error by its share.
 - The relay reports one number, in the unit in which admission sums its reservations. A configured `capacity_callers` replaces it.
 
-The same case now admits 82 calls, with 100% of the audio on time (real, one run).
+The same case then admitted 82 calls, with 100% of the audio on time (real, one run). That one run misled: three of five later ones had flows under 98%, with 58 to 89 calls
+and 89 to 98% of all audio, because 0.06 is not 0.038. The capacity now counts a contended supply by half at no load, and whole at full load. Three runs beside the old build
+admitted 51, 64 and 55 calls, all with 100%. The cost is about a third fewer calls in a burst on such a host. A free core and a cgroup's quota are unaffected.
 
 | Tried or considered | Result |
 |---|---|

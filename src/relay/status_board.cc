@@ -1,6 +1,7 @@
 #include "relay/status_board.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "relay/report_log.h"
 #include "wire/caller_cost.h"
@@ -28,6 +29,13 @@ std::vector<RouteUsage> merge_equal_routes(std::vector<RouteUsage> routes) {
     merged.back().flow_count += usage.flow_count;
   }
   return merged;
+}
+
+// The scheduler favours a thread that sleeps, so on a contended core a worker with a low load measures more supply than
+// it gets once it is saturated.
+double estimate_saturated_supply(double supply_cores, double load) {
+  constexpr double kMinSaturatedShare = 0.5;
+  return supply_cores * std::lerp(kMinSaturatedShare, 1.0, std::min(std::max(supply_cores, load), 1.0));
 }
 
 }  // namespace
@@ -121,7 +129,8 @@ std::optional<uint64_t> StatusBoard::estimate_cpu_capacity() const {
     if (worker.status.cpu_estimates.empty() || worker.status.cpu_estimates[0].supply_cores == 0) return std::nullopt;
     const CpuEstimate& cpu = worker.status.cpu_estimates[0];
     const double cost_per_core = CpuTime(1s).count() / cpu.cost_factor;
-    const double usable_cores = kSaturatedCpuLoad * std::min(cpu.supply_cores, cpu.allowed_cores);
+    const double usable_cores =
+        kSaturatedCpuLoad * std::min(estimate_saturated_supply(cpu.supply_cores, worker.cpu_load), cpu.allowed_cores);
     reservable_cost += usable_cores * cost_per_core - worker.moved_caller_cost;
     assigned_cost += worker.assigned_caller_cost;
     spare_cost += (usable_cores - cpu.demand_cores) * cost_per_core;

@@ -67,7 +67,9 @@ TEST(CpuCapacityTest, DefaultFollowsTheWorkersTheQuotaAndTheCompetition) {
   EXPECT_NEAR(report_capacity({.worker_count = 4}, sample).value(), 4 * core_capacity, 4);
   sample.allowed_cores = 0.125;
   EXPECT_NEAR(report_capacity({.worker_count = 4}, sample).value(), core_capacity / 2, 10);
-  EXPECT_NEAR(report_capacity({}, make_sample(0, 0.05, 0.2)).value(), 0.05 * core_capacity, 10);
+  // A contended supply counts whole if it was measured at a load of 1, and by three quarters at a load of a half.
+  EXPECT_NEAR(report_capacity({}, make_sample(0, 0.05, 0.44)).value(), 0.05 * core_capacity, 10);
+  EXPECT_NEAR(report_capacity({}, make_sample(0, 0.05, 0.2)).value(), 0.75 * 0.05 * core_capacity, 10);
 }
 
 TEST(CpuCapacityTest, ConfiguredCapacityReplacesTheEstimate) {
