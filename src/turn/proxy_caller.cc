@@ -116,10 +116,7 @@ bool ProxyCaller::send_compressed_packet(Packet& packet, const MessageOptions& /
 Bytes ProxyCaller::pop_payload(ClientSink& sink) {
   context_.now = worker_.now;
   while (const std::optional<ReceivedPacket> packet = receiver_.pop_packet()) {
-    if (sink.set_deadline(context_.now, packet->latest_handoff_time - kTurnAccessAllowance)) {
-      if (packet->layer != Layer::kAudio) nack_filter_.record_delivery(context_.now, packet->sequence);
-      return packet->payload;
-    }
+    if (sink.set_deadline(context_.now, packet->latest_handoff_time - kTurnAccessAllowance)) return packet->payload;
     receiver_.discard_popped_packet();
   }
   sink.clear_deadline();

@@ -6,7 +6,6 @@
 #include "flow/bundle_classifier.h"
 #include "relay/callers/caller_link.h"
 #include "turn/client_sink.h"
-#include "turn/nack_filter.h"
 #include "turn/video_shaper.h"
 #include "wire/turn_credential.h"
 
@@ -56,7 +55,6 @@ class ProxyCaller final : public CallerLink {
   Bytes pop_payload(ClientSink& sink);
   // Returns the next timeout.
   Instant poll();
-  NackFilter& get_nack_filter() { return nack_filter_; }
   // The backend has deleted the call.
   bool has_ended() const { return context_.has_ended; }
 
@@ -82,7 +80,6 @@ class ProxyCaller final : public CallerLink {
   std::array<uint32_t, kSealedStreamCount> sent_counts_{};
   BundleClassifier classifier_;
   VideoShaper shaper_;
-  NackFilter nack_filter_;
   Presence presence_;
   Instant audio_time_ = kDistantPast;
   Instant status_time_ = kDistantPast;

@@ -94,8 +94,6 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
     has_served_ = true;
     update_presence();
   }
-  // Other clients may never repeat a NACK.
-  if (pairs_.is_steered() && !caller_->get_nack_filter().admit_payload(now, payload)) return;
   caller_->send_payload(arrival_time, payload);
 }
 

@@ -291,30 +291,6 @@ TEST_F(TurnFailoverTest, OnlyThePairWithThePeersStreamCandidateIsAnswered) {
   EXPECT_TRUE(is_check_answered(primary_, stream_address));
 }
 
-TEST_F(TurnFailoverTest, OnlyTheFirstNackForAGapOfTheMeshIsDropped) {
-  uint8_t nack_count = 0;
-  const auto does_nack_arrive = [&] {
-    ByteVector nack(30, ++nack_count);
-    nack[0] = 0x81;
-    nack[1] = 205;
-    primary_.send_channel_data(nack);
-    return has_arrived(peer_, nack);
-  };
-  send_media(mesh_, {&primary_, &peer_}, 1s, 1000);
-  EXPECT_TRUE(does_nack_arrive());
-  mesh_.link_filter = [&](const auto& datagram) {
-    return datagram.source != mesh_.get_address(2) || datagram.bytes.size() < 1000;
-  };
-  peer_.send_channel_data(make_rtp_packet(TurnMesh::kVideoType, 1, 1000));
-  mesh_.run_for(8ms);
-  mesh_.link_filter = [](const auto&) { return true; };
-  const ByteVector packet_after_gap = make_rtp_packet(TurnMesh::kVideoType, 2);
-  peer_.send_channel_data(packet_after_gap);
-  ASSERT_TRUE(has_arrived(primary_, packet_after_gap));
-  EXPECT_FALSE(does_nack_arrive());
-  EXPECT_TRUE(does_nack_arrive());
-}
-
 TEST_F(TurnFailoverTest, CutTrunkMovesNoClient) {
   mesh_.link_filter = [&](const auto& datagram) {
     return std::minmax(datagram.source, datagram.destination) !=
