@@ -64,7 +64,12 @@ at first accepted a frame that it then dropped.
 | Block the send function | The SDK promises that it never waits for the network. |
 | Accept only the ingress's reserve, 0.5 s of the rate | Chosen. A first instance pays too, but the peer's first report requests a key frame anyway. |
 
-Processes that follow each other within 400 ms and each exceed the rate can exhaust the reserve too. The frame is then still dropped whole.
+The reserve could still be gone (K571). I expected only restarts within 400 ms to do that, but an instance that kept sending at its limit never repaid it, so its successor lost
+an accepted frame at any later time. The SDK's bucket now goes into debt. And an accepted frame waits for the ingress's refill: in simulation, the sixth of processes that each send 1.4 times the
+tolerated rate for 200 ms lost its frame, and no longer does.
+
+A frame that would wait for over 300 ms is still dropped whole, with a key-frame request. No design has all three of a bounded policer, processes that share no state, and video that is accepted before a relay answers.
+Giving up the last would refuse the first frame of every call.
 
 ## Late hang-ups
 

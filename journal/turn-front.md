@@ -34,10 +34,26 @@ and the failover needs to choose the addresses anyway. So the packets name only 
 The goal was 2 times coturn's calls per core. coturn receives and sends each packet at both relays. Here the trunk packs them, and the egress sends each frame as one GSO message.
 
 On four shared cores of a busy machine, 80 calls gave 159, 182 and 216 calls per core, against 112 to 114 for coturn: 1.6 times. coturn's runs were invalid, because the emulator fell behind, and neither was near a full core.
-With 200 calls each relay got only 0.3 to 0.4 cores, and shed nearly all video for it. So **the goal is not shown**, and needs an idle machine.
+With 200 calls each relay got only 0.3 to 0.4 cores, and shed nearly all video for it. That showed nothing.
 
 In a profile at 100 calls, system calls took 42%. No function of ours had over 2.1%: the first packet of a frame follows seven dependent pointers, from the allocation to the policer. The caller's state is now prefetched, whose gain by itself
-was not measured. Prefetching the allocations of a whole receive batch, as `ConnectionTable` does, is next.
+was not measured.
+
+Valid runs became possible on eight cores of their own, beside a busy rest of the machine. Each figure is one run of 6 s.
+
+| Variant | Calls | Calls per core |
+|---|---|---|
+| coturn | 120; 150 | 87; 83 |
+| As above | 220; 255 | 167, 167; 163 |
+| Prefetching for a whole receive batch and at the egress, and payload buffers shared by a worker's callers | 220; 240 | 165, 166; 172 |
+| That, later, alternating with the next row | 220 | 165, 174 |
+| A copy in place of the end-to-end cipher, as a bound | 220 | 175, 173 |
+
+I expected 15% from the first, since the flat profile looked like cache misses. It gained nothing, and is `experiments/turn_prefetching.patch`. The second is worth about 3%, and would give up the check against corruption.
+Sending takes 27% of the profile, both ciphers 13% and copies 10%. A TURN client gets about 140 kernel messages a second, since each layer's short last packet ends a GSO batch and nothing can be packed.
+
+With the later work on the trunks' headers and the packet path, three alternating valid runs gave 180, 178 and 182 at 235 calls, against 88, 88 and 95 at 150: a `turn_ratio` of **2.04**, and 1.91 in the worst pair.
+The call counts were set, not searched.
 
 ## Mistakes
 

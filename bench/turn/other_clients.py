@@ -86,10 +86,13 @@ async def call_with_webrtcbin(servers: list[Any]) -> int:
         reply = promise.get_reply()
         run_action(other, "set-remote-description", reply.get_value(kind))
         run_action(side, "set-local-description", reply.get_value(kind))
-    while min(map(len, sequences)) < PACKET_COUNT:
+    # webrtcbin starts with a burst of all the audio that waited for the handshake, whose excess the relay polices.
+    while min(map(len, sequences)) < 2 * PACKET_COUNT:
         await asyncio.sleep(0.1)
+    # Repaired packets follow within the deadline.
+    await asyncio.sleep(0.4)
     pipeline.set_state(gst.State.NULL)
-    return sum((sequence - sequences[1][0]) % 65536 < PACKET_COUNT for sequence in sequences[1])
+    return sum((sequence - sequences[1][PACKET_COUNT]) % 65536 < PACKET_COUNT for sequence in sequences[1])
 
 
 class Echo(asyncio.DatagramProtocol):

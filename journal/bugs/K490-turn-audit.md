@@ -10,10 +10,10 @@ Each was measured on real processes, with four relays of three workers and the c
 | K493: one stream without a credential filled a worker's handoff queue | Streams were read at any rate. | 1.1 million overflows in 5 s | 0 |
 | K494: payloads of 1,469 to 1,500 bytes are dropped at the egress | They exceed one datagram. | 0 of 20 delivered | A documented limit |
 | K496: `policy drain` moved no TURN client | The session tested only for `SIGTERM`. | By reading | Chromium moves, by a unit test |
-| K498: late packets from an egress that stalls | By reading: the deadline is checked with the time of a poll's start, and nothing checks it again when the worker or the streams' thread sends. | 47 packets of 402 to 513 ms, in four bursts on three saturated cores. In another run 6, one of them 3.07 s old, over TCP after a pause of 3 s. None with spare CPU, or in 16 other pauses. | Narrowed, and not measured again: the clock is read for each packet, and again on the streams' thread. The rest of the poll still precedes a UDP send. |
+| K498: late packets from an egress that stalls | By reading: the deadline is checked with the time of a poll's start, and nothing checks it again when the worker or the streams' thread sends. | 47 packets of 402 to 513 ms, in four bursts on three saturated cores. In another run 6, one of them 3.07 s old, over TCP after a pause of 3 s. None with spare CPU, or in 16 other pauses. | See [K498](K498-late-turn-packets.md). |
 
 Two combinations of attributes lacked the 400 of RFC 8656, section 7.2, and have it now. `ADDITIONAL-ADDRESS-FAMILY` alone is still ignored, as an RFC 5766 server does.
-By reading only: a reset of a TCP stream counts as a release, so a client with no other allocation hangs up.
+A second reading found [two more faults](K570-turn-stream-reset.md).
 
 These held: 403 for another call's address, the client's own and loopback; 401 for a wrong password, another participant's relay and a deleted call;
 a `PATCH` across a failover; 169,000 random operations with ICE checks, pauses and a drain; and descriptors over 3,500 calls, in which a relay grew by at most 2 MiB.
