@@ -10,5 +10,6 @@ set(CMAKE_BUILD_WITH_INSTALL_RPATH ON)
 set(CMAKE_INSTALL_NAME_TOOL /bin/false)
 set(CMAKE_STRIP /bin/true)
 # -s removes the debug information, and -x the local symbols.
-set(CMAKE_SHARED_LINKER_FLAGS_INIT "-s -Wl,-x")
+set(CMAKE_SHARED_LINKER_FLAGS_INIT -s)
+add_link_options(-Wl,-x)
 include(${CMAKE_CURRENT_LIST_DIR}/dependency_root.cmake)
