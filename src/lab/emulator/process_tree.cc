@@ -1,6 +1,5 @@
 #include "lab/emulator/process_tree.h"
 
-#include <algorithm>
 #include <filesystem>
 #include <fstream>
 
@@ -31,14 +30,15 @@ std::vector<pid_t> list_process_tree(pid_t pid) {
   return pids;
 }
 
-bool has_open_socket(pid_t pid, ino_t inode) {
-  const std::string link_target = "socket:[" + std::to_string(inode) + "]";
-  const std::vector<std::filesystem::path> descriptors = list_process_directory(pid, "fd");
-  // A new socket usually has one of the highest numbers.
-  return std::any_of(descriptors.rbegin(), descriptors.rend(), [&](const std::filesystem::path& descriptor) {
+std::vector<ino_t> list_socket_inodes(pid_t pid) {
+  constexpr std::string_view kPrefix = "socket:[";
+  std::vector<ino_t> inodes;
+  for (const std::filesystem::path& descriptor : list_process_directory(pid, "fd")) {
     std::error_code error;
-    return std::filesystem::read_symlink(descriptor, error) == link_target;
-  });
+    const std::string target = std::filesystem::read_symlink(descriptor, error);
+    if (target.starts_with(kPrefix)) inodes.push_back(std::stoull(target.substr(kPrefix.size())));
+  }
+  return inodes;
 }
 
 Duration read_process_cpu_time(pid_t pid) {

@@ -12,7 +12,7 @@ namespace wovenline {
 // pid, then its descendants.
 std::vector<pid_t> list_process_tree(pid_t pid);
 
-bool has_open_socket(pid_t pid, ino_t inode);
+std::vector<ino_t> list_socket_inodes(pid_t pid);
 // User and system time; zero once the process has been reaped.
 Duration read_process_cpu_time(pid_t pid);
 

@@ -6,9 +6,6 @@
 #include <linux/sock_diag.h>
 #include <sys/socket.h>
 
-#include <algorithm>
-
-#include "lab/emulator/process_tree.h"
 #include "net/file_descriptor.h"
 
 namespace wovenline {
@@ -36,11 +33,6 @@ std::optional<ino_t> find_tcp_socket_inode(const SocketAddress& local, const Soc
     return std::nullopt;
   }
   return reply.socket.idiag_inode;
-}
-
-bool is_socket_held_by(pid_t pid, ino_t inode) {
-  const std::vector<pid_t> pids = list_process_tree(pid);
-  return std::any_of(pids.begin(), pids.end(), [&](pid_t member) { return has_open_socket(member, inode); });
 }
 
 }  // namespace wovenline

@@ -13,7 +13,4 @@ namespace wovenline {
 // The inode of the IPv4 TCP socket that is bound to local and connected to remote; nullopt once it is closed.
 std::optional<ino_t> find_tcp_socket_inode(const SocketAddress& local, const SocketAddress& remote);
 
-// Whether the process pid or one of its descendants holds the socket.
-bool is_socket_held_by(pid_t pid, ino_t inode);
-
 }  // namespace wovenline

@@ -5,6 +5,7 @@
 #include <map>
 #include <thread>
 
+#include "lab/emulator/process_tree.h"
 #include "lab/emulator/socket_owner.h"
 #include "lab/emulator/stream_connection.h"
 #include "net/clocks.h"
@@ -71,7 +72,10 @@ class StreamProxy::Implementation {
   }
 
   void set_node_process(LabNodeIndex node_index, pid_t pid) {
-    asio::post(lookup_thread_, [this, node_index, pid] { node_processes_[node_index] = pid; });
+    asio::post(lookup_thread_, [this, node_index, pid] {
+      node_processes_[node_index] = pid;
+      scan_time_ = kDistantPast;
+    });
   }
 
   WireCounters copy_wire_counters() {
@@ -119,22 +123,34 @@ class StreamProxy::Implementation {
       return forward_client(std::move(client), caller, node, port, &context_.get_access_link(address->ip, caller));
     }
     // Reading /proc takes milliseconds, which must not delay other connections.
-    asio::post(lookup_thread_, [this, client = std::move(client), address = *address, node, port]() mutable {
+    asio::post(lookup_thread_, [this, client = std::move(client), address = *address, node, port,
+                                accept_time = read_monotonic_clock()]() mutable {
       const std::optional<Endpoint> source =
-          find_owner(address, {context_.config.addresses.get_advertised_ip(node), port});
+          find_owner(address, {context_.config.addresses.get_advertised_ip(node), port}, accept_time);
       asio::post(io_context_, [this, client = std::move(client), source, node, port]() mutable {
         if (source) forward_client(std::move(client), *source, node, port);
       });
     });
   }
 
+  // One scan serves all connections that were accepted before it, so no rate of connections builds a backlog.
+  void scan_node_sockets() {
+    scan_time_ = read_monotonic_clock();
+    socket_nodes_.clear();
+    for (const auto& [node, root_pid] : node_processes_) {
+      for (const pid_t pid : list_process_tree(root_pid)) {
+        for (const ino_t inode : list_socket_inodes(pid)) socket_nodes_.emplace(inode, node);
+      }
+    }
+  }
+
   // Returns nullopt if the client has closed its socket.
-  std::optional<Endpoint> find_owner(const SocketAddress& client, const SocketAddress& listener) const {
+  std::optional<Endpoint> find_owner(const SocketAddress& client, const SocketAddress& listener, Instant accept_time) {
     const std::optional<ino_t> inode = find_tcp_socket_inode(client, listener);
     if (!inode) return std::nullopt;
-    for (const auto& [node, pid] : node_processes_) {
-      if (is_socket_held_by(pid, *inode)) return context_.get_node_endpoint(node);
-    }
+    if (scan_time_ <= accept_time) scan_node_sockets();
+    if (const auto owner = socket_nodes_.find(*inode); owner != socket_nodes_.end())
+      return context_.get_node_endpoint(owner->second);
     // A socket that was closed during the search may have been a node's.
     return find_tcp_socket_inode(client, listener) ? std::optional(Endpoint{}) : std::nullopt;
   }
@@ -215,6 +231,8 @@ class StreamProxy::Implementation {
   uint64_t translation_count_ = 0;
   // Used on lookup_thread_ only.
   std::map<LabNodeIndex, pid_t> node_processes_;
+  std::map<ino_t, LabNodeIndex> socket_nodes_;
+  Instant scan_time_ = kDistantPast;
   asio::thread_pool lookup_thread_{1};
   std::thread thread_;
 };
