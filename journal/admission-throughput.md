@@ -180,3 +180,17 @@ Three alternating runs of each commit on a fresh 32-core VM, real processes, `--
 | No admission after the leader's crash, ms | 449, 437, 457 | 1,075, 431, 413 |
 
 The burst is 1 to 3% short of its goal. The one slow failover was not traced.
+
+### Parsing and prefetching ahead
+
+A profile of a rejoin had one thread busy for 9.5 of 11.6 s: about 3 s in lookups and insertions that miss the cache, and 1.5 s in parsing. On the leader,
+matching the relays' lists of calls was an eighth of the HTTP threads' time, all of it under the lock. Two threads now read and parse pages, and
+`prefetch.patch` is applied after all. Real processes, 3 nodes and the load generator on 8 cores of a busy host, one run each:
+
+| | Burst, admissions a second | Rejoin, s | Restart of all nodes, s | Peak memory, MiB |
+|---|---|---|---|---|
+| Before | 22,403 | 11.6 | 11.8 | 869 |
+| Both changes, and huge pages | 30,217 | 6.6 | 5.5 | 933 |
+
+Huge pages came from `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864`. The run that was to separate them from the two changes shared its
+cores with another test, so the share of each is unknown, and the packages do not set the variable. Clearing huge pages took 1.3 s of that rejoin.

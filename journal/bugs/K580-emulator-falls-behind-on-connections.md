@@ -13,4 +13,4 @@ This is inferred from the fix; the queue was not measured.
 ## Fix
 
 One scan serves every connection that was accepted before it began. In simultaneous runs on the same cores, with those three
-releases, the old emulator failed at least 2 of 3 times and the new one passed 3 of 3.
+releases, the old emulator failed 2 of 3 times and the new one passed 3 of 3.
