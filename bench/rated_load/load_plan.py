@@ -32,6 +32,7 @@ class Load:
     tls_fraction: float = 0.0
     loss_percent: float = 1.0
     leaves: int = field(default=12, metadata={"help": "relays among which calls choose by Zipf's law"})
+    callers_per_leaf_thread: int = field(default=VIDEO_CALLERS_PER_LEAF_THREAD, metadata={"help": "with video"})
     sdk_calls: int = 4
     ramp_seconds: float = field(default=8.0, metadata={"help": "calls start evenly over this time"})
     seconds: float = field(default=10.0, metadata={"help": "the measured time"})
@@ -75,7 +76,7 @@ def plan_calls(load: Load, generator: random.Random, count: int) -> list[dict[st
 
 
 def plan_leaf(load: Load, relay_id: int, share: float) -> dict[str, object]:
-    min_thread_count = min(share * load.count_video_equivalents() / VIDEO_CALLERS_PER_LEAF_THREAD, load.workers)
+    min_thread_count = min(share * load.count_video_equivalents() / load.callers_per_leaf_thread, load.workers)
     thread_count = next(count for count in range(1, load.workers + 1)
                         if count >= min_thread_count and load.workers % count == 0)
     return {"id": relay_id, "name": f"leaf-{relay_id}", "address": f"{load.leaf_ip}:{load.port + relay_id}",

@@ -18,7 +18,7 @@ class RatedLoadTest(ProcessTestCase):
                 [sys.executable, "-B", SOURCE_DIRECTORY / "bench/rated_load/measure_load.py", self.program.parent,
                  "--callers=16", "--workers=2", "--leaves=2", "--sdk-calls=1", "--video-fraction=0.5",
                  "--tls-fraction=0.5", "--ramp-seconds=0", "--seconds=3", f"--hub-ip={address}",
-                 f"--leaf-ip={address}"]))
+                 f"--leaf-ip={address}", "--callers-per-leaf-thread=5"]))
         self.assertTrue(run["correct"])
         self.assertGreater(run["tls_streams"], 0)
         self.assertGreater(run["cpu_us_per_caller_second"], 0)
