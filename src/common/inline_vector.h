@@ -55,7 +55,7 @@ class InlineVector {
     std::array<Element, Capacity> elements;
   };
 
-  // The packet path has large local vectors, whose initialization would cost more than their use.
+  // Initializing a large vector would cost more than its use. NOLINTNEXTLINE(bugprone-sizeof-expression)
   std::conditional_t<(Capacity * sizeof(Element) >= 256 && std::is_trivially_copyable_v<Element>), UninitializedStorage,
                      InitializedStorage>
       storage_;
