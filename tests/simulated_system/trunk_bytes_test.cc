@@ -72,5 +72,23 @@ events = [{ at_s = 0, action = "brownout", region = "a", loss_percent = 1 }])");
   EXPECT_LT(outcome.report["windows"]["late"]["wire"]["bytes_per_payload_byte"], 1.8);
 }
 
+TEST(TrunkBytes, RelayThatIsShortOfCpuAndItsCallersRelyOnRetransmission) {
+  Simulation simulation(parse_scenario(R"(duration_s = 16
+regions = [{ name = "a" }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 30, loss_percent = 1 }]
+calls = [{ name = "main", count = 20, from = "a", to = "b", video_kbit_s = [], access = { delay_ms = 20, loss_percent = 1 } }]
+events = [{ at_s = 3, action = "limit_cpu", target = "*", load_percent = 110 }]
+windows = [{ name = "before", from_s = 2, until_s = 3 }, { name = "busy", from_s = 6, until_s = 14 }]
+[expect]
+"windows.before.wire.access_bytes_per_payload_byte" = { min = 2.3 }
+"windows.busy.wire.access_bytes_per_payload_byte" = { max = 2 }
+"windows.busy.wire.bytes_per_payload_byte" = { max = 1.7 }
+"audio.on_time_percent" = { min = 99.9 })",
+                                       "test.toml"),
+                        1);
+  const Json report = simulation.finish_run();
+  EXPECT_EQ(report["exit_status"], 0) << report["violations"] << report["expect"];
+}
+
 }  // namespace
 }  // namespace wovenline
