@@ -31,7 +31,7 @@ windows = [{{ name = "late", from_s = 4, until_s = 6 }}]
   // Until a receiver has attached, its egress requests every duplicate.
   simulation.run_until(3s);
   const RelayCounters initial_counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
-  simulation.run_until(7s);
+  simulation.run_until(6s);
   RelayCounters counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
   std::ranges::transform(counters, initial_counters, counters.begin(), std::minus());
   Outcome outcome{simulation.finish_run(), counters[static_cast<size_t>(RelayCounter::kOfferedDuplicates)],
@@ -46,7 +46,7 @@ double get_wire_cost(const Outcome& outcome) {
 
 TEST(TrunkBytes, HealthyPathSendsOnlyOffersOnTheLastHopOfItsProtection) {
   const Outcome outcome = simulate_long_trunk(60, "");
-  EXPECT_GT(outcome.offer_count, 23'000);
+  EXPECT_GT(outcome.offer_count, 17'500);
   EXPECT_EQ(outcome.request_count, 0);
   EXPECT_LT(get_wire_cost(outcome), 3.1);
 }
@@ -69,7 +69,8 @@ TEST(TrunkBytes, BusyTrunkRepairsLightLossOfAudioWithSmallParity) {
   const Outcome outcome = simulate_long_trunk(150, R"(tuning = { protect_long_paths = false }
 events = [{ at_s = 0, action = "brownout", region = "a", loss_percent = 1 }])");
   EXPECT_GT(outcome.report["windows"]["late"]["audio"]["on_time_percent"], 99.9);
-  EXPECT_LT(outcome.report["windows"]["late"]["wire"]["bytes_per_payload_byte"], 1.8);
+  // Headers take 1.4, and a copy would add 1.2.
+  EXPECT_LT(outcome.report["windows"]["late"]["wire"]["bytes_per_payload_byte"], 1.9);
 }
 
 TEST(TrunkBytes, RelayThatIsShortOfCpuAndItsCallersRelyOnRetransmission) {

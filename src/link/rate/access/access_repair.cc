@@ -130,8 +130,11 @@ void AccessRepair::set_repair_conditions(const LinkSummary& summary, const Acces
     repair.loss_fraction = std::min(repair.audio_loss_fraction, conditions.random_loss_fraction +
                                                                     (decision.rate.capacity ? 0 : kMaxUnverifiedLoss));
     path_loss_fraction_ = repair.loss_fraction;
-    repair.loss_fraction = std::max(repair.loss_fraction, mean_loss_fraction_);
-    repair.audio_loss_fraction = std::max(repair.audio_loss_fraction, mean_loss_fraction_);
+    // On a narrow link, redundancy for a remembered loss costs more audio than it saves.
+    if (has_spare_rate_) {
+      repair.loss_fraction = std::max(repair.loss_fraction, mean_loss_fraction_);
+      repair.audio_loss_fraction = std::max(repair.audio_loss_fraction, mean_loss_fraction_);
+    }
     repair.has_spare_rate_for_audio = has_spare_rate_;
     if (demand.audio_rate > DataRate()) repair.max_audio_redundancy = credit_rate_ / demand.audio_rate;
   }
