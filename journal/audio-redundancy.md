@@ -50,3 +50,28 @@ protection route, which was not changed. Three calls under bursts still send 6.1
 ## A bug on the way (K380)
 
 A final repeat whose time had already passed left `Link::get_next_timeout` in the past after a poll. Two `LinkRepair` tests showed it once suspicion became more frequent.
+
+## What sets the jitter buffer
+
+Each group of `world_mobile` alone, with 8 calls on 1 to 4 seeds. Figures are playout excess in ms, and differences under 10 are within the noise.
+The variants are in `experiments/repair_variants.patch`.
+
+| Change, alone | Result | Kept |
+|---|---|---|
+| No redundancy for peer reports | Weak signal 154 to 135; 3% fewer access bytes | Yes, except copies for their deadline |
+| Repair for at least the mean loss of 20 s | Broadband 53 to 36 | Only with spare rate |
+| That, and parity for unverified loss under 5% | Voice abroad 95 to 88, but 48 thin access links had 0.14% bad windows against none | No |
+| Assume loss in a call's first seconds | No gain, which refutes the guess above | No |
+| Audio counts as cheap up to a quarter of the bytes | Cellular with a fall of capacity, 119 to 102 | Up to a fifth |
+| A copy of video0 without a round left, under 2% loss | Frozen 5.3% to 3.9% there | On access links |
+| A copy of each retransmission of video0 | No gain | No |
+| No probes beyond 2.2 times the rate of an audio-only call | Weak signal 154 to 140; voice abroad 95 to 82 | Left to the access controller |
+
+Cellular video freezes for 0.45% without the fall of capacity and 4.6% with it, so the queue causes that, and not repair.
+`world_mobile` on seed 1 went from 117 to 112 ms, from 2.7% to 2.8% frozen and from 0.10% to 0.06% bad windows. That run still had the third row, and other changes too.
+
+## A busy relay
+
+At 1% loss, redundancy takes an audio call's access bytes from 1.7 to 2.8 per payload byte. A worker above 60% load now stops it, and tells its callers.
+With a CPU limit at 110% of the demand, access bytes fell from 2.81 to 1.75 and trunk bytes from 2.50 to 1.46. All audio stayed on time, and playout excess rose from 68 to 90 ms.
+A simulated limit at 80% did not trigger it, because the load counts against a whole core. It has not been measured on real processes.
