@@ -90,6 +90,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [Placing calls and lanes by load](worker-placement.md)
 - [TLS streams on the workers](tls-on-workers.md)
 - [A caller's CPU after wire version 3](cpu-after-wire-3.md)
+- [Whether a video caller can cost 0.65 of cb43185](cpu-roofline.md)
 - [A cost model for a relay's CPU (K261)](cpu-cost-model.md)
 - [Shedding for CPU by demand and supply](cpu-shedding-model.md)
 - [A host's limit on packets per second (K272)](packet-rate-limit.md)
