@@ -87,6 +87,7 @@ class CandidatePairTable {
 
   // These are in candidate_pair_trials.cc.
   bool is_link_impaired() const;
+  bool can_escape_full_link() const;
   // Whether a trial of candidate needs neither a backoff nor duplicates.
   bool is_urgent(const Candidate& candidate) const;
   std::optional<Motive> find_motive(const Candidate& candidate);

@@ -71,6 +71,11 @@ bool CandidatePairTable::is_link_impaired() const {
          (conditions_.is_degraded || selected_.path->is_remote ? 0s : kObservationTime);
 }
 
+// While trunks shed, the link to another remote relay may cross the same bottleneck.
+bool CandidatePairTable::can_escape_full_link() const {
+  return selected_.path->is_behind_full_link() && !conditions_.is_mesh_congested;
+}
+
 // A round trip is measured without load.
 bool CandidatePairTable::is_urgent(const Candidate& candidate) const {
   const AccessPath& path = *candidate.path;
@@ -78,8 +83,9 @@ bool CandidatePairTable::is_urgent(const Candidate& candidate) const {
   if (current.cost.is_closing) return true;
   if (!is_link_impaired()) return false;
   if (is_prefix(path, current) && candidate.is_valid() && !conditions_.is_mesh_congested) return true;
-  return conditions_.is_interrupted && !conditions_.is_carrier_congested && !conditions_.expects_stalls &&
-         is_faster(path, current);
+  // A full link to a remote relay passes some audio, which ends the interruption but not the loss.
+  const bool loses_audio = conditions_.is_interrupted || (can_escape_full_link() && conditions_.is_degraded);
+  return loses_audio && !conditions_.is_carrier_congested && !conditions_.expects_stalls && is_faster(path, current);
 }
 
 bool CandidatePairTable::is_path_in_use(PathId id) const {
@@ -164,6 +170,11 @@ void CandidatePairTable::continue_trial() {
   bool has_failed = !is_delivering && (trial_->duplicate_start_time != kNever ||
                                        now_ - trial_->start_time > kLinkTimeouts.failure_timeout);
   if (motive == Motive::kRoute && conditions_.is_route_narrow) plan_.duplicate = trial_->pair;
+  // The receipt waits in the queue of the selected link too.
+  if (motive == Motive::kLink && can_escape_full_link() && is_urgent(*candidate)) {
+    plan_.duplicate = trial_->pair;
+    plan_.is_duplicate_exempt = may_avoid_limit(path, current);
+  }
   if (is_delivering) {
     trial_->duplicate_start_time = std::min(trial_->duplicate_start_time, now_);
     plan_.is_duplicate_exempt = may_avoid_limit(path, current) && motive == Motive::kLink;
