@@ -25,3 +25,6 @@ The longest gap in ms, simulated. All relays stall for 60 ms, and one stops 10 o
 
 An overloaded relay defers acknowledgements, but not audio. After 150 ms without any datagram its caller probes the standbys, and after 230 ms it duplicates and replays
 audio on one that has answered. The selection, and so the video, still waits for the extended timeout.
+
+The threshold is now 10%, because `cpu_faults` had 6.7 moves per flow at 20%, 5.7 at 10% and 5.4 without one. On real processes and a busy host, 12 of 12 browser calls then passed,
+six at a time. That few runs cannot confirm the fix of a failure in one of 12. K500 was not repeated on real processes.
