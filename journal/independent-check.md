@@ -406,3 +406,37 @@ Wrong guess: five messages a second seemed a light load, but they exceed the lea
 
 A stream is suspected after about 550 ms, and a relay that reports overload gets `kOverloadTimeoutExtension` on top, with no probes of the standbys meanwhile. Under
 heavier load, nearly every path had that report. Whether the model of CPU supply reports it more often than cb43185 did is not measured.
+
+## With header contexts on trunks
+
+Real processes at full size, on 8 cores of a machine whose other 24 were saturated. Only 5 of the 29 scenarios were run. Another benchmark shared the 8 cores during the first three runs.
+
+| Scenario | Commit | Packets | Result |
+|---|---|---|---|
+| `mixed_clients` | cc81fcec, with the change of dde88e2b | 1,745,165 | Invalid, with 38% of audio offered late. Two TURN gaps of 1,058 ms, a worst flow of 95.6%, and K595. |
+| `wrong_clocks` | The same | 1,416,148 | Invalid (1.2%), without a breach. |
+| `relay_faults` | The same | 1,994,990 | Passed. The longest gap was 294 ms. |
+| `link_faults` | 2b02551c | 1,790,808 | Passed; 241 ms. |
+| `overlapping_faults` | 2b02551c | 1,722,528 | Passed; 409 ms. |
+| `mixed_clients` | 2b02551c | 1,774,175 | **Failed** for K595 only. 320 ms for the SDK and 485 ms for TURN; 8,695 true message results. |
+
+No packet was duplicate, corrupted, cross-call or late, and every ledger was linearizable.
+
+**K595, open:** after the TURN clients exit without releasing their allocations, `status` keeps naming 6 degraded callers. That is the number of calls between a TCP and a UDP client, and the end of a stream
+is no longer a hang-up, so they are probably the abandoned UDP sessions. This was not traced, and the check is unchanged.
+
+Two softphones also held a 20 s video call across 15% loss, a crash of the primary and a clock step of an hour (2d6f5e2e, one run). They concealed 0.8 and 0.1% of the audio, and were frozen for 1.2 and 2.7% of the time.
+
+### The cases of known bugs
+
+Of the 172 cases below K247 on 72c126b7, none fails that passed on cb43185. Seventeen could not measure on the busy host, and were run again on quiet cores.
+
+| Cases | Result |
+|---|---|
+| K103, K105 to K108, K138 | They fail, as on cb43185. |
+| K26 | It passes under the sanitizers, on a draft of b843cdbd. |
+| K36 | It passes with `capacity_callers = 10000`, the former default. |
+| One of K11's | It cannot measure, as on cb43185. With the former default, two rounds of 5,000 hang-ups lose no record, and the third is refused. |
+| K247 to K264, on 2d6f5e2e | All pass but K261, which [was then fixed](cpu-cost-model.md#admission). K263 has 15.2 s without an admission. |
+
+K28's case and one of K255's gave no measurement at first, and passed on a second run.

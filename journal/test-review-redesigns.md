@@ -31,3 +31,16 @@ model-labelled, and come from reading the diffs unless they have a figure.
 
 It changed from 1 to 9001 when the scenario became a regression test. That hides nothing: seeds 1, 9001 and ten new ones from 451001 all have
 no late packet (simulated).
+
+## Later changes, up to 2b02551c
+
+| Test | Verdict |
+|---|---|
+| `GatewayTest.DropsDatagramsThatExpired...` | As strict. It waits for the same log line. |
+| `ServerProofTest` | Sound. It counts a token before its request, and `ProxyInAliasUrlsGetsTheTokens` shows that the fixture sees both tokens. |
+| `tests/independent/` against cb43185 | No limit changed. TURN clients are exempt only from the checks of what they lack: statuses, statistics and routes. `check_events` passed on a record without any event, and now fails. |
+| `IpFamilyTest`, `SourcePortTest`, `UpTest`, `RouteViolation` | The same workloads and bounds, on moved code. |
+| `LeaderWithoutApiContactInEitherDirectionHandsOver`, the dashboard's mock, `trunk_beside_tcp` | Stricter. |
+
+The path oracle took each trace, and each relay under `limit_packets`, for no path. It now excuses only a trace's outages with the 5 s after them, and a limit below the audio's
+packet rate. Two tests remove audio from such runs and require a breach. One of the first 120 seeds of `--many-workers` fails, with a gap of 1.5 s under three overlapping faults (seed 100); its limit is still excused.
