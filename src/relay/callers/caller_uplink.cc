@@ -28,6 +28,11 @@ void CallerSession::handle_packet(CallerLink& link, Packet& packet) {
   }
   if (header.stream == Stream::kRelay && packet.body.empty()) return echo_probe(link, packet);
   if (is_second_copy(header)) return;
+  // The backlog of an uplink's outage arrives at once, and must not use up the admitted rate of the packets behind it.
+  if (parts_.forwarder.drop_if_expired(header)) {
+    mark_active();
+    return announce_cpu_limit();
+  }
   if (!participant_->policer.admit_packet(worker_.now, packet, grant_.rates_kbit_s)) {
     ++policed_packets_;
     if (worker_.now - rate_change_time_ > kRateChangeTime) excess_time_ = worker_.now;
@@ -36,7 +41,6 @@ void CallerSession::handle_packet(CallerLink& link, Packet& packet) {
     return worker_.increment_counter(RelayCounter::kPolicedPackets);
   }
   mark_active();
-  if (parts_.forwarder.drop_if_expired(header)) return announce_cpu_limit();
   const bool is_video_packet = is_video(header.stream);
   // A front spreads one video stream over several ranks.
   if (!is_video_packet || !link.is_local())
