@@ -1,0 +1,100 @@
+# Probes, detours and TCP on trunks
+
+This continues [trunk-path-model.md](trunk-path-model.md). All figures are simulated, on 1 to 4 seeds, so small differences are noise.
+
+**Only the change for TCP and `LanePathSelector` are in the product.** The changes to probes and detours, the removal of two rules and the scenario `extra/cable_cut` are in
+[trunk_detours.patch](../experiments/trunk_detours.patch). With it, one flow of `shed_video_does_not_delay_the_recovery_from_a_cut` loses 25 packets, for a reason not yet traced.
+[trunk_ablation.patch](../experiments/trunk_ablation.patch) has the rejected variants behind environment variables. All figures precede the trunks' header contexts.
+
+## Beside TCP
+
+The earlier entry blamed the model for taking the slow start's queue for path delay. The timeline showed a simpler cause: the overflow was
+expected 0.2 s ahead, but block parity also required pacing, which began 0.2 s after it.
+
+| `trunk_beside_tcp` | Bad windows, % |
+|---|---|
+| 0.2.1 | 0.5 |
+| Before | 8.2 |
+| Parity as soon as an overflow is expected | 0.21 |
+| And planned for 25% of loss, not 15% | 0.04 |
+
+## Probes that overflowed a vacated link
+
+A collapsed link with 15% of random loss was estimated 20% too low. The next probe took its own correction for a rising capacity, and accelerated to 36 Mbit/s on 20.
+
+| `herding_small` | Worst second's drops while flows move, % |
+|---|---|
+| Before | 11.6 |
+| Acceleration only beyond a rise of 25% | 4.7 |
+| A lane stops padding at 8 ms of queue | 5.6 |
+| Both, and a probe of at most 1.15 times the delivered rate at first | 2.1 |
+
+In the last three rows, a backoff also raises the rate only if the media is mostly audio, which lowered the drops of the onset from 70 to 64%.
+`capacity_fall`, `throttled_start` and `cap_lifted_after_overload` kept their video to within a point.
+
+**A bound on audio by the delivered rate gained nothing.** Two forms were tried: pacing audio at 1.1 times the capacity wherever it fills half of it (22 scenarios,
+no consistent gain), and holding it in the lane without the backoff's test once the evidence is overwhelming (`herd_onset_overflows_detours`: 3.6 to 4.3% bad
+windows; `herd_with_further_faults`: 12.4 to 11.9%). The audio that misses is sent before the first feedback, or exceeds all detours together. A window in bytes was therefore not built.
+
+## Video that stayed shed after a cable cut
+
+`extra/cable_cut` cuts the busiest of four long cables. The other three hold all audio and video0.
+
+| Change, cumulative | Decodable video0 from 6 s after the cut, % | Bad windows, % | Moves per flow |
+|---|---|---|---|
+| 0.2.1 | 79 | 0.78 | 3.2 |
+| Before | 84 | 0.59 | 4.1 |
+| Protection duplicates avoid a bottleneck that is half full, and follow their originals | 81 | 0.20 | 2.6 |
+| Routing sees a bottleneck's overhead, and competing with TCP ends at 5% of loss, not 25% | 94 | 0.20 | 2.9 |
+
+The controller shed video for its overhead, a sixth of the link, while routing saw a load that fitted. Duplicates displaced video, left because the link shed,
+and returned. On one seed a trunk took its own queue for TCP, and sent 15 Mbit/s into 12 for ten seconds.
+
+Wrong guesses: counting every path that sheds as full gave 80% and 5.8 moves, since flows then fled from the duplicates. Offloading from 93% of
+utilization gave 92%. A lower bound on imbalance changed nothing.
+
+## Flows that move dozens of times in a brownout
+
+The ingress does not move them. The report counts the route that delivers first, and a protection duplicate ties with its original. A trial timed the duplicate to
+arrive 8 ms later, where the deadline allowed. In an eighth of `world_brownouts`, moves per flow fell from 3.1 to 2.4, but the most of one flow stayed at about 21. Those flows are too
+long for the wait, or their protection route, which has no hysteresis, changes. The wait was dropped when standbys began to offer duplicates; the effect of that on moves is not measured.
+
+## The large scenarios
+
+One seed each, without the patch. `world_brownouts` meets both targets (0.056% bad windows, 142 Mbit/s), and `capacity` has 99.99% of its video2. `herding` was not run.
+
+`herding_cut` meets all targets but the settled drops: 11.6% against 10. A policer overflows during the replay, the load falls before the backoff's test, and the
+bottleneck is forgotten. Copies for its loss then overflow it again. A first rule to hold such a capacity never applied (12.9%), since the overflow's loss inflated the media's cost. The patch
+has the corrected rule, which was not run at full size. In one run, moves for cost filled an unmeasured link, and the backoff's raised rate lost half of its bytes for 0.3 s. Skipping that test
+behind a queue raised the worst seed of `severe_loss_with_jitter` from 11 to 22% bad windows.
+
+## Expected failures
+
+No budget shows that these cannot pass. The first four rows are with the patch and with callers that keep their pair through a shared outage, on four seeds.
+
+| Scenario | Figure | Failing seeds |
+|---|---|---|
+| `short_cuts` | 6% bad windows; 18% on 0.2.1 | 3 |
+| `short_cuts_behind_a_policer` | Gaps of 0.45 to 0.84 s | 0 |
+| `short_cut_of_a_narrow_link` | 78% of the audio; 83% on 0.2.1 | 3 |
+| `nearly_full_link_stays_overloaded_after_a_cut` | 98.4% | 2 |
+| `herd_onset_overflows_detours` | 3.6% bad windows | 3 |
+| `herd_with_further_faults` | 12% | 4 |
+| `audio_overload_hits_old_calls` | 8% | 4 |
+
+## Removing rules
+
+Groups of rules were removed on 22 scenarios with two seeds, and then single rules on six with three.
+
+| Without | Largest effect | Now |
+|---|---|---|
+| A shorter lag of acknowledgements after congestion; a slow resumption before the allocation | None | Removed in the patch |
+| The adaptive lag | `deep_queue`: 0 to 32% bad windows | Kept |
+| Long batches in a stall | `deep_trunk_queue`: gap 1.14 to 1.21 s. But old calls in an overload: 6.9 to 2.1% bad windows. | Kept |
+| Four rules for links that audio fills | The nearly full link: 97.7 to 92.0% | Kept |
+| Five deficit rules | `oldest_calls_stay_whole`: 7 to 12% bad windows | Kept |
+| Ignoring the replay in a detour's load | `herd_onset_overflows_detours`: 1.7 to 14% | Kept |
+| Three rules for severe loss on a known bottleneck | None, but no scenario of the 22 has that fault | Kept |
+
+`RecoveryBudget` stays: it bounds CPU time, which the path model does not describe. `LanePathSelector` replaced `TrunkAddressPolicy` and `SourcePortSelector`
+and is no shorter, because the rules for lost audio are not validation.
