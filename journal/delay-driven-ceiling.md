@@ -1,0 +1,58 @@
+# A ceiling that follows the mean queue delay
+
+**Not in the product.** `experiments/delay_driven_ceiling.patch` applies to 7a01a6b3. It has a third of the bad windows on radio links, but costs video on steady ones,
+and fails eight unit tests. Its slow tests were not run. All figures are simulated.
+
+## Problem
+
+The [rate ceiling](access-ceiling.md) trades 10% of video for 0.5 points of bad windows. In `real_links`, plots of bad windows showed video or a pulse in flight
+at the start of a fade. Of 701 missed packets, 333 arrived in time and were discarded by the deadline proof.
+
+## Design
+
+A datagram waits for a radio's next slot, so the mean queue delay shows a fade, and its end, at rates far below the capacity. The ceiling grows while that mean is under 12 ms,
+quickly up to the rate before the last episode, and falls above it. Video tests the link itself, without pulses. A stalling link's window shrinks with its queue.
+The SDK observes whether the encoder follows its target and tells both links. An encoder that does not gets no ceiling.
+
+An evolution strategy with paired runs guided about 30 constants, on lte1, lte3, umts2, weak1 and weak2 (the *tuning set*), and then also on generated, steady and interrupted links.
+
+## Results
+
+| Test | Before | With the patch |
+|---|---|---|
+| `real_links`, one seed: bad windows; decodable and frozen video0, % | 2.37; 96.8; 3.7 | 0.71; 97.7; 2.7 |
+| Its layers, kbit/s | 252, 265 | 252, 261 |
+| Generated radio links, three seeds: bad windows, %; video0, kbit/s | 4.2; 413 | 1.6; 440 |
+| Scorecard, 24 cases from 88001. `radio`: breaches; settled bad windows, % | 3; 2.08 | 0; 1.04 |
+| `access_fall`: bad windows, %. cb43185 has 2.72. | 3.30 | **3.47** |
+| `cellular`: fitting video, %. cb43185 has 96.6. | 94.7 | **87.0** |
+| Video on a steady 600 kbit/s, kbit/s | 315 | **267** |
+| On a varying 900 kbit/s with 24 ms of jitter and 2% loss: kbit/s; decodable, % | 224; 83 | **122**; 98 |
+
+## Single changes
+
+Each row compares two settings of an intermediate version. Bad windows of the tuning set vary by about 0.5 points between equivalent settings.
+
+| Change | Effect |
+|---|---|
+| The new ceiling, untuned | Tuning set: bad windows 5.9 to 5.2%; video 382 to 438 kbit/s |
+| A queue stands after 40 ms, not 90 | 2.6 to 2.2%, for 18 kbit/s |
+| An encoder is adaptive until it shows otherwise, not the reverse | 3.5 to 2.6% |
+| A stalling link drops no audio itself | With outages: missed audio 8.77 to 8.56% |
+| No pause of audio after a deep fall | Six hard cases of `access_fall`: bad windows 13.7 to 12.0% |
+| Upper layers' window from the mean feedback delay | About 12.0 to 10.2%. Neither gain showed in the final version. |
+| `RateDecision::batches_backlog` | Flushes per link-second in the workload of `capacity.toml`: relay 91 to 66, SDK 80 to 62 |
+| A higher threshold for excess loss (K591) | Decodable video0 at 10% random loss: 90.9 to 99.2%; at 5% in bursts: 90.6 to 93.9% |
+| A packet limit is held only after it recurs (K592), measured with the whole patch | Under periodic outages: 43 to 87%, and 53 to 93% |
+| Immediate acknowledgements; pacing at 1.2 times the capacity; a link counts as stalling after one stall | No clear effect |
+| Only a busy bottleneck lowers the ceiling | 20 to 30 kbit/s more on the link with jitter, and 0.1 to 0.8 points more bad windows |
+
+The rows for flushes, K591 and K592 do not depend on the ceiling, and could be taken alone.
+
+## What must change first
+
+- A datagram's own transmission time and jitter count as congestion, and key frames as stalls. The measured throughput is then the send rate, so the ceiling stays near its floor.
+- The loss in `cellular` is untraced. An intermediate version that never treated a fixed-rate encoder's link as stalling had 92.9% on ten cases, against 91.5% before.
+- `LinkWrap`, `LinkProperty` and `BottleneckTest` fail, probably because their fixed-rate senders count as adaptive. `VideoRateTest` fails too.
+
+A wrong guess: we blamed slow detection of the encoder for a loss of 1.6 points. The detector had counted audio's bytes as video.
