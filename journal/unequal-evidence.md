@@ -52,6 +52,9 @@ failed 3 of 6 seeds after these changes and none before.
 No expected failure passes every seed, and no budget shows that one is impossible. Failing seeds of ten: `black_holes_behind...` 1, `false_alarms...` 1, `cut_just_after...` 3,
 `region_crash_with_a_narrow_link...` 3, `narrow_trunk_with_a_lossy_link...` 4, `short_outage_of_a_very_narrow...` 8, `remote_primary_behind_a_policer` 9, `gap_with_overlapping_faults` 10.
 
+`VideoReturnsWithinSecondsOfABurstOfHeavyLoss` has means of 93.3% before and 92.8% after these changes on 32 seeds, and about a third of the seeds miss its 90% with either.
+The code grew from 3,345 to about 3,400 lines, and no further rule was ablated.
+
 ## Tried and dropped
 
 `experiments/pair_trial_variants.patch` has the first four.
