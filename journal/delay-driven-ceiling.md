@@ -56,3 +56,8 @@ The rows for flushes, K591 and K592 do not depend on the ceiling, and could be t
 - `LinkWrap`, `LinkProperty` and `BottleneckTest` fail, probably because their fixed-rate senders count as adaptive. `VideoRateTest` fails too.
 
 A wrong guess: we blamed slow detection of the encoder for a loss of 1.6 points. The detector had counted audio's bytes as video.
+
+## False limits after heavy loss
+
+After 2 s of 70% loss, under 90% of video returned in time on 6 of 12 seeds. On three, runs of random loss passed for a limit on packets. The product's detector now requires
+under 25% of loss between outages. On the others, the loss ends during the first round of a test, which then confirms a policer. That is not fixed.

@@ -14,6 +14,8 @@ constexpr Duration kMaxPeriod = 2100ms;
 constexpr Duration kPeriodTolerance = 45ms;
 // Outages that outlast this many reductions of the rate do not depend on it.
 constexpr int kMaxReductionCount = 4;
+// With more loss between two outages, they may be runs of random loss.
+constexpr double kMaxOtherLossFraction = 0.25;
 
 int32_t count_missing_bytes(const DatagramDelivery& first, const DatagramDelivery& last) {
   return static_cast<int32_t>((last.sent_bytes - first.sent_bytes) - (last.delivered_bytes - first.delivered_bytes));
@@ -36,8 +38,11 @@ std::optional<DataRate> PacketLimitDetector::record_outage(const DatagramDeliver
   const DatagramDelivery start = std::exchange(outage_end_, end);
   const Duration period = end.send_time - start.send_time;
   const bool is_regular = std::chrono::abs(period - std::exchange(period_, period)) < kPeriodTolerance;
-  // Heavy random loss has long runs too, but they are a small part of it.
-  const bool is_only_loss = outage_bytes > count_missing_bytes(start, end) / 2;
+  // Heavy random loss has long runs too, and one that takes a burst of video can be most of it.
+  const int32_t other_lost_bytes = count_missing_bytes(start, end) - outage_bytes;
+  const double other_sent_bytes = static_cast<double>(end.sent_bytes - start.sent_bytes) - outage_bytes;
+  const bool is_only_loss =
+      other_lost_bytes < outage_bytes && other_lost_bytes < other_sent_bytes * kMaxOtherLossFraction;
   regular_count_ = is_regular && is_only_loss && period > kMinPeriod && period < kMaxPeriod ? regular_count_ + 1 : 0;
   if (regular_count_ == 0 || regular_count_ > kMaxReductionCount) return std::nullopt;
   return DataRate::from_bytes(end.delivered_bytes - start.delivered_bytes, period);
