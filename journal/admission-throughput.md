@@ -193,4 +193,14 @@ matching the relays' lists of calls was an eighth of the HTTP threads' time, all
 | Both changes, and huge pages | 30,217 | 6.6 | 5.5 | 933 |
 
 Huge pages came from `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864`. The run that was to separate them from the two changes shared its
-cores with another test, so the share of each is unknown, and the packages do not set the variable. Clearing huge pages took 1.3 s of that rejoin.
+cores with another test, so the share of each is unknown. Clearing huge pages took 1.3 s of that rejoin.
+
+On an idle 32-core machine, in three alternating runs:
+
+| | 72c126b7 | 670ef028, with huge pages |
+|---|---|---|
+| Burst, admissions a second | 47,917, 40,346, 42,113 | 51,600, 54,864, 54,916 |
+| Rejoin, s | 8.6, 9.6, 8.6 | 6.1, 5.6, 5.1 |
+| Sustained p99, ms | 16, 20, 19 | **36**, 13, 13 |
+
+The systemd unit and the benchmark now set the variable, so that the packaged configuration is the measured one. The rejoin still misses its 5 s.

@@ -81,3 +81,15 @@ These are single valid runs of 4 s on two workers, before the trunk's header con
 | 640 | 84 | 2,623 | 2.3; 5.5 | 1.02 | 100 |
 | 780 | 93 | 2,380 | 4.3; 15.3 | 1.02 | 81 |
 | 1,000 with audio over TLS | 89 | 1,793 | 7.9; 35.5 | 1.05 | 100 |
+
+## On an idle machine
+
+Real processes on 32 cores, in µs per caller-second by `workloads.py`. Runs alternate, and all were valid. The host withheld CPU during the later ones of the second series.
+
+| Workload | First build | Second build |
+|---|---|---|
+| `video`: cb43185, then 72c126b7 | 1,886, 1,874, 1,929 | 2,353, 2,166, 2,548 |
+| `video`: 72c126b7, then 670ef028 | 2,254, 2,649, 2,610 | 2,273, 2,476, 2,588 |
+| `audio_only`: the same | 843, 918, 1,043 | 792, 880, 798 |
+
+So header contexts and less redundancy gained 4 to 23% for audio, and nothing established for video.

@@ -37,3 +37,18 @@ These runs are on a later base, where the case has 3.0% and 2.6% on seeds 1 and 
 | **120 ms, and a copy for a relay's own caller does not wait** | | 0.11; seed 3: 0.08 |
 
 The last rule matters for cuts. `extra/planes_cut` had 99.984% of its audio on time, 99.952% with the margin alone, and 100% with both. One margin now replaces two.
+
+## The price
+
+After a cut, an earlier copy leaves before the egress can cancel it, and competes for the detours. The small herd is `herding_cut` with a fifth of its calls, relays and caps, over 6.6 s. Bad windows in %, seed 1:
+
+| The copy leaves with | Region's loss | Small herd | `herding_cut` (target 0.2) |
+|---|---|---|---|
+| 40 ms left, as before | 2.97 | 0 | 0; 99.93% on time |
+| 80 ms | 2.17 | 0 | |
+| 100 ms | 0.53 | 0.18 | |
+| **120 ms** | 0.14 | 1.22, and 0.73 with compressed headers | 0.15; 99.77% on time |
+| 120 ms, but after at least 90 ms of waiting, which an answer needs; with compressed headers | 4.22 | 0 | |
+
+For the first 100 ms a cut and a dead region look the same, so no timing wins both. I kept 120 ms, since the full herd stayed within its target. The replay's margin costs the herd nothing.
+Not tried: evidence that separates the two sooner, such as the standby announcing that its callers have moved. The full `world_wide` has not been run.
