@@ -77,3 +77,26 @@ On real processes and an otherwise quiet machine:
 - A video caller costs 2,194 µs a second, against 1,757 on cb43185 (`compare_builds.py`, one invocation).
 - The [independent check](independent-check.md) passes `mixed_clients`, `relay_expiry`, `event_stream`, `tls_failover` and `caller_restarts` at their full size.
 - Of the shared cases K247 to K274, K250 fails with a gap of 1.46 s in one of 16 flows, and K272 with 96.1% of audio. K250 passed on e0c57e15, and the cause is untraced. K273's case was stopped before its end.
+
+## With compressed headers
+
+26b45ed9 against cb43185, simulated, on the new seed 9901.
+
+| Scenario and figure | Before | After |
+|---|---|---|
+| world_mobile: bad windows, %; longest gap, ms; worst flow, % | 0.05; 302; 99.5 | 0.04; 391; **96.9** |
+| real_links: bad windows; worst flow, % | 6.2; 96.7 | 2.6; 97.9, which fails its `[expect]` |
+| real_links_outages: bad windows, % | 33.5 | 31.6, which fails its `[expect]` |
+| herding_cut: bad windows, % | 0 | **0.14**, [a chosen price](region-loss-at-width.md#the-price) |
+| cpu_faults; cpu_overload: bad windows, % | 9.09; 0.78 | 9.09; 0 |
+
+`search-faults` on 10,000 seeds from 990000001:
+
+| Option | Seeds with a breach | Gaps | Windows under 98% | Late packets |
+|---|---|---|---|---|
+| None | 17 | 5 | 14 | 0 |
+| `--clock-faults` | 40 | 29 | 23 | 0 |
+| `--unreported-clock-faults` | 55 | 41 | 32 | **2** |
+
+**K611, open:** seeds 990000378 and 990003407 of the last search deliver 19 and 2 packets late. They did so on 72c126b7 too, and not on cb43185.
+Neither is traced, so it is not known whether they fall under the accepted assumption about a region's kernels.
