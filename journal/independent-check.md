@@ -422,7 +422,7 @@ Real processes at full size, on 8 cores of a machine whose other 24 were saturat
 
 No packet was duplicate, corrupted, cross-call or late, and every ledger was linearizable.
 
-**K595, open:** after the TURN clients exit without releasing their allocations, `status` keeps naming 6 degraded callers. That is the number of calls between a TCP and a UDP client, and the end of a stream
+**K595, [since fixed](bugs/K595-abandoned-turn-session.md):** after the TURN clients exit without releasing their allocations, `status` keeps naming 6 degraded callers. That is the number of calls between a TCP and a UDP client, and the end of a stream
 is no longer a hang-up, so they are probably the abandoned UDP sessions. This was not traced, and the check is unchanged.
 
 Two softphones also held a 20 s video call across 15% loss, a crash of the primary and a clock step of an hour (2d6f5e2e, one run). They concealed 0.8 and 0.1% of the audio, and were frozen for 1.2 and 2.7% of the time.

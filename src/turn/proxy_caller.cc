@@ -85,6 +85,10 @@ void ProxyCaller::prefetch_send_state() const {
   cipher_.prefetch_key();
 }
 
+bool ProxyCaller::has_lost_peer() const {
+  return peer_.get_silence_duration() > kSessionTimeout && get_session().is_degraded();
+}
+
 void ProxyCaller::set_presence(const Presence& presence) {
   context_.now = worker_.now;
   const Presence previous = std::exchange(presence_, presence);

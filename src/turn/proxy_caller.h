@@ -57,6 +57,9 @@ class ProxyCaller final : public CallerLink {
   Instant poll();
   // The backend has deleted the call.
   bool has_ended() const { return context_.has_ended; }
+  // The call is degraded, and nothing of the peer has arrived for kSessionTimeout.
+  bool has_lost_peer() const;
+  bool has_received_from_peer() const { return peer_.has_received_from_peer(); }
 
  private:
   ProxyCaller(Worker& worker, const TurnGrant& grant, InstanceId id, const SessionKeys& keys, Listener& listener);

@@ -169,7 +169,7 @@ void TurnSession::update_state() {
   if (state_ == State::kStandby) {
     // No packet of the peer arrives if its relay has failed too.
     if (pairs_.is_steered() && !peer_check_.empty() && sibling_.detect_failure()) enter_state(State::kTakingOver);
-  } else if (pairs_.has_ice() && now - std::max(payload_time_, state_time_) > kSessionTimeout) {
+  } else if (is_client_lost()) {
     enter_state(State::kStandby);
   } else if (state_ == State::kTakingOver && now - state_time_ > kTakeoverTime) {
     enter_state(State::kServing);
@@ -177,7 +177,13 @@ void TurnSession::update_state() {
   update_presence();
 }
 
-// A client without ICE owes no packets, so it is present for as long as its allocation lasts.
+// A client without ICE owes no packets, so its silence counts only if the peer has vanished too. A call that is still
+// ringing has lost nobody.
+bool TurnSession::is_client_lost() const {
+  if (worker_.now - std::max(payload_time_, state_time_) <= kSessionTimeout) return false;
+  return pairs_.has_ice() || (caller_->has_lost_peer() && (has_served_ || caller_->has_received_from_peer()));
+}
+
 void TurnSession::update_presence() {
   const bool is_in_use = payload_time_ != kDistantPast || (has_delivered_ && !pairs_.has_ice());
   const bool is_silent = is_in_use && pairs_.has_ice() && worker_.now - payload_time_ >= kClientSilenceTime;

@@ -50,6 +50,7 @@ class TurnSession final : ProxyCaller::Listener {
 
   void enter_state(State state);
   void update_state();
+  bool is_client_lost() const;
   void update_presence();
   // These two are for kStandby. header is that of a packet of the peer.
   bool accepts_check();

@@ -5,6 +5,7 @@
 #include "turn/stream_output_queue.h"
 #include "turn/support/turn_mesh.h"
 #include "turn/video_shaper.h"
+#include "wire/access_messages.h"
 #include "wire/policer.h"
 
 namespace wovenline {
@@ -222,6 +223,58 @@ TEST_F(TurnStreamEndTest, CompletesAHangUpThatAReleaseHasBegun) {
   end_stream();
   EXPECT_EQ(peer_.client->get_status_reason(), StatusReason::kCallEnded);
 }
+
+// A client without ICE keeps its UDP allocation, and its peer's stream ends without a release. The parameter is whether
+// the client has sent media before that.
+class TurnAbandonedCallTest : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam()) send_media(mesh_, {&client_, &peer_}, 2s);
+    send_media(mesh_, {&peer_}, 500ms);
+    peer_.report_stream_end();
+    mesh_.run_for(3s);
+    ASSERT_EQ(mesh_.get_relay(1).get_status().degraded_caller_count, 1);
+  }
+
+  void reconnect_peer() {
+    ASSERT_EQ(peer_.allocate_address(), kNone);
+    ASSERT_EQ(peer_.bind_channel(client_.relayed_address), kNone);
+    client_.deliveries.clear();
+    peer_.deliveries.clear();
+  }
+
+  TurnMesh mesh_{"ab"};
+  const std::pair<TurnTestClient&, TurnTestClient&> call_ = mesh_.add_turn_call(5);
+  TurnTestClient& client_ = call_.first;
+  TurnTestClient& peer_ = call_.second;
+};
+
+TEST_P(TurnAbandonedCallTest, SilentClientIsRecordedAsLostAndNoLongerCounted) {
+  mesh_.run_for(kSessionTimeout);
+  const RelayStatus status = mesh_.get_relay(1).get_status();
+  EXPECT_EQ(status.degraded_caller_count, 0);
+  EXPECT_EQ(status.primary_caller_count, 0);
+  EXPECT_EQ(mesh_.get_relay(1).build_load_report().ended_calls.at(0).session.end, SessionEnd::kLost);
+}
+
+TEST_P(TurnAbandonedCallTest, ClientThatStillSendsStaysDegraded) {
+  send_media(mesh_, {&client_}, 2 * kSessionTimeout);
+  EXPECT_EQ(mesh_.get_relay(1).get_status().degraded_caller_count, 1);
+}
+
+TEST_P(TurnAbandonedCallTest, SilentClientReceivesAgainWhenThePeerReturns) {
+  mesh_.run_for(2 * kSessionTimeout);
+  reconnect_peer();
+  send_media(mesh_, {&peer_}, 2 * kSessionTimeout);
+  EXPECT_GE(count_packets({&client_}), 995);
+  const RelayStatus status = mesh_.get_relay(1).get_status();
+  EXPECT_EQ(status.degraded_caller_count, 0);
+  EXPECT_EQ(status.primary_caller_count, 1);
+  send_media(mesh_, {&client_, &peer_}, 2s);
+  EXPECT_GE(count_packets({&peer_}), 98);
+}
+
+INSTANTIATE_TEST_SUITE_P(HasSentMedia, TurnAbandonedCallTest, testing::Bool());
 
 // A participant with libwebrtc has allocations at relays 1 and 3. Its peer is at relay 2.
 class TurnFailoverTest : public testing::Test {
