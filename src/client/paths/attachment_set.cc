@@ -83,6 +83,7 @@ bool AttachmentSet::is_obsolete(RelayConnection& connection) {
 bool AttachmentSet::assign_roles(PathId selected_id, const std::array<PathId, 2>& duplicate_ids,
                                  const AttachmentList& egresses) {
   receiving_ = nullptr;
+  peer_egress_ = egresses.empty() ? std::nullopt : std::optional(egresses.front());
   if (connections_.empty()) return false;
   const RelayConnection* former = selected_;
   if (RelayConnection* selected = find_connection(selected_id); selected != selected_) select_connection(*selected);
@@ -132,6 +133,8 @@ void AttachmentSet::select_connection(RelayConnection& successor) {
 }
 
 bool AttachmentSet::crosses_bottleneck(const AccessPath& path) const {
+  // The peer may have no route to another relay, so its egress stays attached and listed until it has moved.
+  if (path.relay == peer_egress_) return false;
   return path.shares_bottleneck(dialler_.get_demand().is_route_narrow) &&
          selected_->get_state().service.trunk_congested;
 }

@@ -69,6 +69,8 @@ class AttachmentSet {
   RelayConnection* selected_ = nullptr;
   // Null if it is selected_.
   RelayConnection* receiving_ = nullptr;
+  // The relay to which the peer sends its originals, by its last report.
+  std::optional<RelayId> peer_egress_;
   std::optional<RejectReason> ticket_rejection_;
   uint32_t promotion_count_ = 0;
 };
