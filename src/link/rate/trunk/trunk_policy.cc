@@ -11,15 +11,10 @@ namespace {
 // both directions fill at once. The maximum covers the gap between audio packets and the peer's acknowledgement delay.
 constexpr Duration kAckLagMargin = 12ms;
 constexpr Duration kMaxAckLag = 60ms;
-// Just after a queue or a first loss, without the margin.
-constexpr Duration kMaxCongestedAckLag = 50ms;
 constexpr Duration kMaxPacedAckLag = 100ms;
 constexpr Duration kAckLagMemory = 3s;
-// The video that has waited is paced for this long. While feedback shows congestion, it resumes at a share of that
-// rate, until the controller has had kAllocationDelay to react.
+// The video that has waited is paced for this long.
 constexpr Duration kResumptionTime = 400ms;
-constexpr double kUnallocatedResumeShare = 0.1;
-constexpr Duration kAllocationDelay = 120ms;
 // The same pacer bounds the copies that a lossy path needs.
 constexpr double kResumeGainPerLoss = 6;
 
@@ -220,10 +215,6 @@ DataRate TrunkPolicy::get_rate_share(const LinkSummary& summary) const {
 void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision) const {
   const DeliverySampler& sampler = reporter_.get_sampler();
   decision = {};
-  const Duration max_lag =
-      allocation_.get_path_loss() == 0 && summary.now - reporter_.get_evidence_time() < kResumptionTime
-          ? kMaxCongestedAckLag
-          : kMaxAckLag;
   decision.batch_delay = tuning_.trunk_batch_delay;
   // Fewer datagrams would weaken the parity inside them, and delay the reports of heavy loss.
   if (!allocation_.is_paced() && summary.loss.get_delivered_count() > 0 &&
@@ -232,7 +223,7 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
         std::clamp<int64_t>(summary.round_trip.get_minimum() / kRoundTripPerBatchDelay, 1, kMaxBatchDelayFactor);
   decision.max_unacknowledged_time =
       sampler.get_round_trip_time() + 4 * sampler.get_jitter() +
-      (allocation_.is_paced() ? kMaxPacedAckLag : std::min(peak_ack_lag_ + kAckLagMargin, max_lag));
+      (allocation_.is_paced() ? kMaxPacedAckLag : std::min(peak_ack_lag_ + kAckLagMargin, kMaxAckLag));
   const Duration queue_delay = std::max(reporter_.get_round_trip_rise(), 2 * allocation_.load.queue_delay);
   if (queue_delay > kMinQueueDelay) decision.queue_delay = std::min(kQueueGrowthFactor * queue_delay, kMaxQueueDelay);
   // A datagram of its own adds 60 bytes to a probe or an acknowledgement, which on a narrow link can exceed the audio.
@@ -241,12 +232,8 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
                                  TrunkReporter::measures_bottleneck(summary, allocation_))) {
     decide_pacing(summary, decision);
   } else if (summary.backlog_bytes > 0 && summary.now - lag_time_ < kResumptionTime) {
-    const DataRate demand = reporter_.get_demand(summary.backlog_bytes);
-    const double path_loss = allocation_.get_path_loss();
-    const bool awaits_allocation =
-        reporter_.has_new_evidence() && path_loss < kMinLastingLoss && summary.now - lag_time_ < kAllocationDelay;
     decision.optional_traffic_rate =
-        demand * (awaits_allocation ? kUnallocatedResumeShare : 1 + kResumeGainPerLoss * path_loss);
+        reporter_.get_demand(summary.backlog_bytes) * (1 + kResumeGainPerLoss * allocation_.get_path_loss());
   }
   if (exceeds_audio_share(kMinConstrainedAudioShare)) decision.min_probe_interval = kSlowProbeInterval;
   if (is_stalled_) decide_stall(decision);

@@ -27,7 +27,6 @@ class TrunkReporter {
   DataRate get_audio_rate() const { return audio_rate_; }
   // When the lane itself last had loss or a queue that may be congestion.
   Instant get_evidence_time() const { return evidence_time_; }
-  bool has_new_evidence() const { return next_interval_time_ - evidence_time_ < 3 * kTrunkReportInterval / 2; }
   Duration get_round_trip_rise() const { return round_trip_rise_; }
   const DeliverySampler& get_sampler() const { return sampler_; }
 
