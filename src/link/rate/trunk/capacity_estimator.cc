@@ -33,9 +33,10 @@ constexpr Duration kRepeatedTestTime = 1500ms;
 // A longer queue must drain at once, so it gets no test.
 constexpr Duration kMaxTestedDelay = 60ms;
 // Audio is not paced below its own rate. Beyond this share of the capacity, the test therefore raises the rate, to this
-// multiple of the audio.
+// multiple of the audio. If audio is a smaller share of the media, holding back the video is test enough.
 constexpr double kMaxBackoffAudioShare = 0.6;
 constexpr double kAudioTestGain = 2.5;
+constexpr double kMinTestedAudioShare = 0.3;
 // A known capacity that falls below this share of itself and of the audio is tested again.
 constexpr double kMinUntestedFallShare = 0.5;
 // A path delay from this on makes acknowledgements late.
@@ -73,18 +74,21 @@ constexpr double kUnprobedHeadroom = 2.5;
 constexpr Duration kCapacityLifetime = 20s;
 
 // A probe's growth per feedback delay, which is a round trip plus kDetectionDelay: without evidence of a bottleneck,
-// near the known capacity, and at most. It grows by kGrowthPerRise times the share by which the capacity has risen.
+// near the known capacity, and at most. It grows by kGrowthPerRise times the rise of the capacity beyond
+// kMaxEstimateError, below which the probe has only corrected a low estimate.
 constexpr Duration kDetectionDelay = 100ms;
 constexpr double kRefutedProbeGrowth = 0.2;
 constexpr double kFirstProbeGrowth = 0.1;
 constexpr double kRepeatedProbeGrowth = 0.05;
 constexpr double kMaxProbeGrowth = 0.5;
 constexpr double kGrowthPerRise = 1.8;
+constexpr double kMaxEstimateError = 1.25;
 // The throughput over these times is a lower bound of the capacity. In a probe, a smaller rise than this may be noise.
 constexpr Duration kProbeThroughputWindow = 200ms;
 constexpr Duration kHoldThroughputWindow = 500ms;
 constexpr double kMinCapacityRise = 1.04;
-// Without feedback a probe stops at this multiple of the capacity.
+// A probe sends at most these multiples of the delivered rate: at first, and once the capacity has risen far.
+constexpr double kMinProbeLead = 1.15;
 constexpr double kMaxProbeLead = 2;
 
 }  // namespace
@@ -174,9 +178,7 @@ CapacityEstimator::Phase CapacityEstimator::choose_phase(Instant now, const Lane
       if (evidence >= kRefutingEvidence && !is_test_complete(pool)) return phase_;
       [[fallthrough]];
     case Phase::kCompete:
-      return evidence > (now - lossy_path_time_ < kRepeatedTestTime ? kBackoffEvidence : kConfirmingEvidence)
-                 ? Phase::kHold
-                 : Phase::kUnlimited;
+      return evidence > get_required_evidence(now) ? Phase::kHold : Phase::kUnlimited;
     case Phase::kHold:
       // Severe random loss would look the same.
       if (get_fit().capacity < std::min(capacity_, needs_.audio_rate) * kMinUntestedFallShare &&
@@ -193,6 +195,13 @@ CapacityEstimator::Phase CapacityEstimator::choose_phase(Instant now, const Lane
       return is_capacity_ample ? Phase::kHold : phase_;
   }
   return phase_;
+}
+
+// Load that has fallen below the capacity cannot complete the test. Holding that capacity sheds nothing, and keeps the
+// copies for the past loss from overflowing it again.
+double CapacityEstimator::get_required_evidence(Instant now) const {
+  const bool fits_capacity = needs_.media_cost < capacity_ * get_repair_cost_factor(path_loss_);
+  return fits_capacity || now - lossy_path_time_ < kRepeatedTestTime ? kBackoffEvidence : kConfirmingEvidence;
 }
 
 bool CapacityEstimator::is_test_complete(const LanePool& pool) const {
@@ -235,16 +244,18 @@ void CapacityEstimator::continue_probe(Instant now, const LanePool& pool) {
   const double min_growth = model_.get_evidence() < kMinHoldEvidence ? kRefutedProbeGrowth
                             : failed_probe_count_ == 0               ? kFirstProbeGrowth
                                                                      : kRepeatedProbeGrowth;
+  const double rise = capacity_ / probe_start_capacity_;
   const double growth =
-      std::min(min_growth + kGrowthPerRise * (capacity_ / probe_start_capacity_ - 1), kMaxProbeGrowth);
+      std::clamp(min_growth + kGrowthPerRise * (rise - kMaxEstimateError), min_growth, kMaxProbeGrowth);
   const double step = growth * to_seconds(kTrunkReportInterval) / to_seconds(needs_.round_trip_time + kDetectionDelay);
-  probe_rate_ = std::clamp(probe_rate_ * (1 + step), capacity_, capacity_ * kMaxProbeLead);
+  probe_rate_ =
+      std::clamp(probe_rate_ * (1 + step), capacity_, capacity_ * std::min(kMinProbeLead * rise, kMaxProbeLead));
 }
 
 DataRate CapacityEstimator::get_send_rate() const {
   if (is_probing()) return probe_rate_;
   if (is_backing_off() && needs_.audio_rate > capacity_ * kMaxBackoffAudioShare && period_delay_ < kMaxTestedDelay &&
-      !needs_.follows_outage)
+      needs_.audio_rate > needs_.media_cost * kMinTestedAudioShare && !needs_.follows_outage)
     return needs_.audio_rate * kAudioTestGain;
   const double gain = (is_backing_off() ? kBackoffGain : 1) - to_seconds(queue_delay_) / to_seconds(kDrainTime);
   return capacity_ * std::clamp(gain, kMinGain, kHoldGain);

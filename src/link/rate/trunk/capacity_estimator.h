@@ -62,6 +62,7 @@ class CapacityEstimator {
   void add_period(Instant now, const Delivery& period);
   DataRate measure_throughput(Instant now, const LanePool& pool, Duration window) const;
   Phase choose_phase(Instant now, const LanePool& pool) const;
+  double get_required_evidence(Instant now) const;
   bool is_test_complete(const LanePool& pool) const;
   bool is_probe_due(Instant now) const;
   void enter_phase(Instant now, Phase phase);

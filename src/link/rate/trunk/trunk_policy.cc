@@ -63,6 +63,8 @@ constexpr double kMinFittingAudioHeadroom = 1.2;
 constexpr DataRate kMinLaneRate = DataRate::from_kbit_s(150);
 // Bounds a probe by the lane's own demand, whatever the allocation. All layers of a call are about 25 times its audio.
 constexpr double kMaxPaddingRatio = 40;
+// A lane stops padding as soon as it sees a queue, before the controller has the evidence to end the probe.
+constexpr Duration kMaxPaddedRoundTripRise = 8ms;
 // Control and audio may run ahead of the pacer by one video datagram and this long, so they never wait behind video.
 constexpr Duration kAudioPacingLead = 15ms;
 // Absorbs a wake-up that is late. A policer's bucket may hold little more.
@@ -286,7 +288,7 @@ void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decisi
   decision.rate = std::max({share, reporter_.get_audio_rate() * get_audio_headroom(), kMinLaneRate});
   decision.optional_traffic_rate = share;
   decision.priority_limit = allocation_.priority_limit;
-  if (allocation_.is_probing && !summary.is_suspect) {
+  if (allocation_.is_probing && !summary.is_suspect && reporter_.get_round_trip_rise() < kMaxPaddedRoundTripRise) {
     decision.padding_rate =
         std::min(share, std::max(reporter_.get_demand(0) * kMaxPaddingRatio, reporter_.get_peak_media_cost()));
   }
