@@ -2,8 +2,6 @@
 
 This continues [trunk-path-model.md](trunk-path-model.md). All figures are simulated, on 1 to 4 seeds, so small differences are noise.
 
-**Only the change for TCP and `LanePathSelector` are in the product.** The changes to probes and detours, the removal of two rules and the scenario `extra/cable_cut` are in
-[trunk_detours.patch](../experiments/trunk_detours.patch). With it, one flow of `shed_video_does_not_delay_the_recovery_from_a_cut` loses 25 packets, for a reason not yet traced.
 [trunk_ablation.patch](../experiments/trunk_ablation.patch) has the rejected variants behind environment variables. All figures precede the trunks' header contexts.
 
 ## Beside TCP

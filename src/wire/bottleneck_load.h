@@ -12,7 +12,7 @@ inline constexpr Duration kLongQueueDelay = 100ms;
 struct BottleneckLoad {
   // After random loss. Zero while no bottleneck is known.
   DataRate capacity;
-  // Offered, without repair: original audio, and all media.
+  // Offered, without retransmissions: original audio, and all media with the headers and copies that it needs.
   DataRate audio_rate;
   DataRate media_rate;
   // It can be known before the capacity.

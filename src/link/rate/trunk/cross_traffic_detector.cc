@@ -14,10 +14,11 @@ constexpr DataRate kMinPeakRate = DataRate::from_mbit_s(5);
 constexpr Duration kDetectionTimeout = 5s;
 // The share is measured again after this time.
 constexpr Duration kDetectionLifetime = 20s;
-// TCP's slow start overflows the queue for this long. After it, more delay or loss means a fall of the capacity.
+// TCP's slow start overflows the queue for this long. After it, more delay or loss means a fall of the capacity,
+// or that the queue is the lanes' own: TCP keeps no long queue at that loss.
 constexpr Duration kSlowStartTime = 2s;
 constexpr Duration kMaxCompetingDelay = 250ms;
-constexpr double kMaxCompetingLoss = 0.25;
+constexpr double kMaxCompetingLoss = 0.05;
 constexpr Duration kLossWindow = 500ms;
 // A share that is used without loss grows by this factor per update.
 constexpr double kMinUsedShare = 0.8;

@@ -102,8 +102,8 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   allocation_.allows_redundancy = queue_delay < kStandingQueueDelay || is_audio_share_low;
 
   // Until a bottleneck is confirmed, the delay may be that of a longer path, which callers should leave.
-  allocation_.load = {deliverable_rate, audio_rate, media_rate, allocation_.has_capacity() ? queue_delay : 0us,
-                      pool_.is_bottleneck_shared()};
+  allocation_.load = {deliverable_rate, audio_rate, media_rate + load.overhead,
+                      allocation_.has_capacity() ? queue_delay : 0us, pool_.is_bottleneck_shared()};
   return allocation_;
 }
 
