@@ -143,3 +143,23 @@ cores are given per core that the relays used.
 The tunnels carry 14% fewer bytes with audio and 6% with video. The emulator gained nothing: what remains is one kernel message for each datagram of a caller, which the
 relay must see that way. Fewer threads would saturate on the slowest hosts, and longer passes add 3 ms to the measured latency. Prefetching saved a
 simulation of 2,000 callers 13% and a small one little, and is not used there.
+
+## Events and threads in 0.3.0
+
+| Event | Mechanism |
+|---|---|
+| Link conditions, cuts, partitions | The emulator applies them to each datagram, by the time at which it was sent. |
+| `rebind` | Relays see the caller at a new address. Datagrams to the old one vanish, and its TCP connections are reset. |
+| `kill`, `pause` | SIGKILL, or SIGSTOP and SIGCONT, to the node and its etcd. An `old` disk is a copy made just before the warm-up. |
+| `drain` | SIGTERM. At `until_s` the relay restarts, as soon as it has exited. |
+| `step_clock`, `slew_clock` | The relay's `wall_clock_offset_file`, which it reads every 250 ms. The monotonic clocks are not slewed; a relay keeps time on `CLOCK_MONOTONIC_RAW`. |
+| `control-leader`, `control-follower` | The node that a majority last named as leader, and the first other running node. The undo acts on the same node. |
+
+The thread count follows the scenario's calls, their hops and the repair of its loss, up to half the cores;
+`--emulator-workers` overrides it. When relay threads outnumber the cores, relays run at nice 10 so that they cannot starve the emulator.
+
+With `run --multiplex-callers`, callers run the SDK's protocol code without its sockets and C API, and each thread of the
+load generator passes their datagrams to the emulator over one Unix socket. Links and relays see no difference, and the
+report has a note. The lab's threads then run once a millisecond, which adds about 2 ms to measured latency.
+
+Without it, the emulator runs every 0.25 ms, and a load thread with 80 callers or more every 0.5 ms.

@@ -56,3 +56,20 @@ CI runs only its distribution's etcd, because a newer one needs a bootstrap of a
 
 On three and five nodes, a model-written checker recorded 14,636 admissions under random faults and 37 power cuts that dropped unsynced
 writes (ext4 shutdown). None was lost, and no reply was wrong. The runs were on d2dfdf5, before the last repairs of K178 and K205.
+
+## The restart rules of 0.3.0
+
+**While the others have a quorum,** the node joins as a learner and copies the ledger from the leader. It keeps its old data until it has
+verified the copy, and then gets its vote. One node joins at a time. While a quorum of the voters is not a majority of the nodes,
+changes get 503 `no_majority`.
+
+**Without a quorum,** the nodes wait until all of them run, and compare their disks. Then exactly a quorum starts, with the newest disk
+in it. An election needs every vote, so no leader can be behind that disk. The rest join as above. If under half of the
+voters have data, the nodes wait for `recover`.
+
+**A damaged disk** counts as an empty one, unless its log shows a committed entry that no other disk has: then the nodes wait for `recover`.
+The ledger's records have checksums. A node verifies its copy at each start and every 10 minutes, compares its last batch with the others',
+and replaces a bad copy by joining again.
+
+**Faults that Raft ignores** are repaired too: a peer port that accepts nothing, half-open connections, and a leader that commits nothing.
+A member may then restart on the disk that its node has just been using.

@@ -40,3 +40,14 @@ With 2.0 million calls, 36-byte IDs and 250,000 quality entries, the control pro
 A follower that reloaded after an etcd restart began at the first sequence that it remembered. After `recover` the stored
 log can start earlier, and the follower would have loaded a suffix that lacks records. It now forgets the head on each
 restart and starts only at the first stored batch.
+
+## The ledger of 0.3.0
+
+The leader holds every call in memory and appends its changes to etcd in batches (`src/control/batch_format.h`). A request
+is answered when a batch taken after its arrival is stored, or, for a read, when a quorum has confirmed the leader. Each append
+compares the leader's claim and the head of the log, so a deposed leader can neither write nor answer. Batches also carry
+checkpoints, so the log stays near twice the ledger's size. Tickets are derived from the call's record, and not stored.
+
+Followers apply the log, receive every load report, and forward API requests. The node whose etcd member wins an election takes over
+at once, and any node does if the log stops growing. Nodes pass reports on, so admission works while each relay reaches any node that
+reaches the leader.

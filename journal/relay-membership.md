@@ -51,3 +51,28 @@ A log without it has the defaults, so the released ledger loads unchanged (`Rele
 
 The leader's outbox, the report router, a relay's list of former neighbours, and the link-state database, which kept a removed relay for an hour and
 holds 4,096. The first three now follow the directory, and the last forgets a removed relay after a minute.
+
+## The release and membership rules of 0.3.0
+
+A call that the backend never deletes is released on positive reports only. Silence, a partition or an election frees nothing.
+
+- The relays in its tickets, those that last reported it, and those of its callers' regions have reported it absent
+  for `idle_timeout_s`, without a gap.
+- Every other relay that reports, or that the mesh can reach, has reported it absent since.
+- All known relays have reported it absent at one time, because callers may have moved anywhere. This is waived for a *vacant* call,
+  which this leader saw closed or never joined.
+
+So a relay without reports holds back releases until it reports, expires or is removed, and `status` names it. If the mesh reaches
+it, it holds all calls. Otherwise it holds those of the first rule, and all that are not vacant.
+
+### Relay membership
+
+| Event | Rule |
+|---|---|
+| Entry | A relay enters the ledger with its first report. One without `id` first gets the next *generation*, and with it an ID that repeats only after 32,768 assignments. With the addresses of a listed relay, it gets that one's generation. |
+| Expiry | A relay leaves once nothing has reached it for ten idle timeouts in which its region reported. After a drain, a report from any region counts. A region that has crashed as a whole needs [removal](../docs/runbook.md#add-or-remove-a-relay). |
+| Return | An expired relay enters again with its ID. If another generation has that ID, the relay drains and exits with status 1, and gets a new ID at its next start. |
+
+An expired relay may only be cut off. So for 24 hours after any expiry, the ledger keeps each abandoned call that was not vacant for another
+24 hours. Such a call reserves nothing, `GET` gives 404, and its record is written. If a relay reports one of its
+callers, it is admitted again with the same keys, and gets a second record. A `DELETE` or a new `PUT` prevents that.

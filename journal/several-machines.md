@@ -322,3 +322,59 @@ concentrates the detours on a few machines and tunnels.
 Scale-out misses its goal for two reasons, which one run per size cannot separate. The four relays happened to get fast machines without steal, and the slowest machine
 of the 8 and the 16 had 87% and 70% of their slowest one's speed, before steal. And the product lets its first relay that saturates lose audio, at loads which the mesh later carries
 whole. Tunnels carried about 190 Mbit/s and stalled for up to 330 ms, which may be what starts those episodes. Not tried: pairing audio, or refusing calls, before the first overload.
+
+## Summary for 0.2.0 and 0.2.1
+
+Real processes with `--multiplex-callers` and `attached-callers`, on 8-core AMD EPYC virtual machines. Their network is a user-space tunnel,
+which can stall for 200 ms when a pair of machines exchanges over 100 Mbit/s. No run below had a violation, and all were valid unless marked. The full mesh and the herd ran on 0.2.0.
+
+**The full mesh.** `world_320.toml` (320 relays, 5,250 calls) on 56 relay machines and one control machine. The eight fastest, by a test just
+before each run, had `relays=Australia East+relays=Australia Southeast`. Every expectation was met, and every target except for two falsely degraded
+calls with seed 301. The relays used 49 cores, the emulators 45 and the load generators 30.
+
+| Seed | Bad windows (target 0.1%) | Audio on time | Longest gap | Complete frames: video0, video1 | Steal: mean, highest |
+|---|---|---|---|---|---|
+| 301 | 0.037% | 99.997% | 431 ms | 99.9%, 99.1% | 4%, 13% |
+| 302 | 0.033% | 99.998% | 440 ms | 99.8%, 98.3% | 5%, 17% |
+| 303 | 0.004% | 99.999% | 268 ms | 99.8%, 99.2% | 5%, 17% |
+
+**A herd of 60,000 audio flows.** One run of `extra/herding_planes.toml` on the same machines, with 5% steal and at most 26%. A machine ran both edge relays
+of a plane and transit relays of other planes, so the detours crossed machines and the direct path did not. Every expectation was met: 1.19% bad windows, 99.86% of audio on
+time, a longest gap of 330 ms, and at most 5 moves of a flow. That misses the targets of 0.1%, 99.9% and 4 moves. `extra/herding_audio.toml`, which
+has the same calls on a third of the relays, has had no valid run on these machines.
+
+**Scale-out.** `bench/scale_out/scale_out.py generate --relays 16 --last-callers 2400` prints a scenario whose audio callers rise for a minute, and
+`summarize report.json` evaluates it. Each relay had one worker and its own machine, with up to 37% steal. One run each, before trunk headers were compressed
+and busy relays stopped their redundancy:
+
+| 16 relays | Calls before the first bad windows | Most calls in a window without any | Admitted |
+|---|---|---|---|
+| As eight separate pairs, two of whose runs were invalid | 9,737 | 9,753 | 9,793 |
+| As one mesh | 6,955, or 71% (goal 90%) | 9,299 | 9,475 |
+| As one mesh of 0.2.1 | 9,354 | 11,693 | 14,956 |
+
+The mesh's first bad windows are those of its most disturbed host. Set `capacity_callers` on such hosts.
+
+**Power loss.** With 4,500 audio calls at about half of the CPU, four of those machines lost power together. The longest gap was 927 ms, with 1.3% bad
+windows and no lost admission.
+
+## Tunnels, shared caps and clocks
+
+Each machine has an emulator, and one TCP tunnel joins each pair. A datagram carries its due time through the tunnel, so the
+real network's delay is hidden inside the emulated one, as is the time that it waits to share a packet with others. Where
+the emulated delay is too short for that, the excess counts as the emulator's lateness. Between the relays of one region
+it is a few milliseconds.
+
+All relays of two regions still share their cap. One machine applies a cap below 150 Mbit/s, or one with `queue_packets`
+or `competing_flows`. Any other is divided: the emulators learn each other's offered rates every 20 ms, and each runs the
+queue with its proportional part of the capacity, or with all that the others leave. Near such a cap a burst waits longer
+than in one queue, and a machine that offers under 240 kbit/s does not see the queue.
+
+Both callers of a call run on one machine. Latency, the deadline check and gaps are therefore measured on one clock, and
+**no error between machines enters them**.
+
+The error only shifts when a machine plays an event, and moves delay from one direction of a link to the other. Once a
+second, each machine reads machine 0's clocks eight times and keeps the exchange with the shortest round trip. Whatever
+the asymmetry, that offset is right to within half the round trip. `machines.clock_error_bound_ms` in the report is the
+largest such bound, plus the change since the previous measurement; two machines differ by at most twice that. Relays'
+wall clocks are corrected by the same exchange, so the machines need no NTP.

@@ -74,3 +74,16 @@ mostly cache misses in the callers' state, so a datagram costs more in a larger 
 | `world_320` | 838 s | 2,900 s | 4.6 GiB |
 
 `herding`, the largest, needs about 9 GiB.
+
+## Cost and partitions in 0.3.0
+
+Most of the time is the product's code, and cache misses make a datagram cost more in a larger scenario. Expect about 4 CPU-minutes for
+`world_mobile`, and 50 CPU-minutes and 5 GiB for `world_320`. `herding` needs about 9 GiB. An audio caller costs about 150 KiB, and 1.9 ms of CPU per simulated second, so the 150,000 calls of
+`extra/world_wide` need at least 43 GiB and 4 CPU-hours (extrapolated).
+
+Nodes are grouped into partitions: the relays of a region, or a block of callers. Time advances in steps no longer than
+the least delay between partitions (at most 5 ms), so within a step the partitions are independent and any thread may
+run any of them. What they send is sorted by time and sender before it meets a shared cap or its receiver, which is why
+threads cannot change the result. If a region has over 1,500 callers, each relay becomes a partition and a step is
+0.25 ms; such a run needs otherwise idle cores. Its callers then run ahead by their shortest downlink delay, up to 20 ms, one
+caller at a time. A link shorter than 0.25 ms can take up to 0.25 ms.
