@@ -42,6 +42,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 
 - [One model for a trunk's capacity, loss and delay](trunk-path-model.md)
 - [Probes, detours and TCP on trunks](trunk-detours.md)
+- [Expected failures of trunks, herds and audio overload](expected-failures-trunks.md)
 - [Source ports of a trunk (K270)](trunk-source-ports.md)
 - [The bytes of audio on a long trunk](trunk-bytes.md)
 - [The link's figures up to release 0.1.0](link-figures.md)

@@ -2,6 +2,7 @@
 
 This continues [trunk-path-model.md](trunk-path-model.md). All figures are simulated, on 1 to 4 seeds, so small differences are noise.
 
+"The patch" below means the changes to probes and detours and the removal of two rules, which are in the product since 0692f96f.
 [trunk_ablation.patch](../experiments/trunk_ablation.patch) has the rejected variants behind environment variables. All figures precede the trunks' header contexts.
 
 ## Beside TCP
@@ -96,3 +97,30 @@ Groups of rules were removed on 22 scenarios with two seeds, and then single rul
 
 `RecoveryBudget` stays: it bounds CPU time, which the path model does not describe. `LanePathSelector` replaced `TrunkAddressPolicy` and `SourcePortSelector`
 and is no shorter, because the rules for lost audio are not validation.
+
+## The test that the patch failed
+
+`shed_video_does_not_delay_the_recovery_from_a_cut` failed on 8 of 30 seeds with and without the changes to probes and detours, and on none with 0.2.1. They had only changed which seeds fail.
+A caller that left a lossy link to a remote relay withdrew that relay at once, and the relay then shed its downlink. In the partition, the peer had no route to the new primary.
+
+| The former relay stays listed | Failing seeds of 30 |
+|---|---|
+| While the new primary has no route to the peer, which misses a peer that is attached to it too | 8 |
+| **While the peer reports it as its egress** | 1 (seed 23, not traced) |
+
+## A single call on a thin trunk: open
+
+A trunk of 40 ms under one call with layers of 300, 500 and 800 kbit/s falls to 0.6 Mbit/s. With a queue of 100 ms and no loss, 96% of video0 is on time, against 94% on 0.2.1.
+The regression needs loss, and has two causes. After a probe that delivered 570 to 600 kbit/s, the estimate returns to the model's 520. And the overhead, with audio's redundancy, takes 100 kbit/s.
+
+| video0 on time; decodable, %, means of 9 seeds | Queue of 20 ms | Queue of 100 ms, 3% loss, 5 ms jitter |
+|---|---|---|
+| 0.2.1 | 82; 63 | 81; 36 |
+| Now | 81; 66 | 31; 15 |
+| A probe's throughput holds until a queue or loss refutes it | 82; 69 | 45; 19 |
+| Audio gets only its most valuable copies from a tenth of the capacity, not a fifth | 91; 82 | 65; 37 |
+| Half of the overhead is ignored | 90; 82 | 56; 24 |
+| The third and fourth rows: [thin_trunk_video.patch](../experiments/thin_trunk_video.patch) | 92; 84 | 82; 61 |
+
+Audio stayed at 100%. On 20 new seeds of `trunk_fall`, both changes kept the goal, with 99.7% of the fitting video against 99.5.
+They are not in the product, because they reduce audio's redundancy on most bottlenecks that carry only video0, and the regression tests and herds were not run with them.
