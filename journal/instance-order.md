@@ -85,3 +85,19 @@ outage lasted, and that is the hold. The delay is measured at the ingress, so th
   because a new link sends only about 14 packets in the 70 ms before the close.
 - A successor waited 330 ms (simulated) for a predecessor that had closed, but was still introducing itself over TLS. A heartbeat with `is_closed` now counts as its stop.
 - Counting a failover at the first heartbeat to a new primary counted two during an outage in which no relay heard anything. It counts at the answer.
+
+## The rules of 0.3.0
+
+A relay has one *session* for each of up to eight instances, with up to six links each; a further one closes the longest silent.
+It bounds each instance's start by an exchange of its uptime, so a delayed message never makes an instance seem newer.
+
+| Step | Condition |
+|---|---|
+| A session is *current*, and gets the peer's packets. | Of the instances that answer, its earliest possible start is the latest. |
+| The relay offers it a higher *generation*. | Its bounds lie after the other's, or the other has answered a query too. |
+| The other gets "instance replaced", and stops unless its generation and ID are higher. | The current one has accepted an offer that was sent after the other attached. |
+
+Only the last step is irreversible. So an ended instance replaces nobody, and one survives even if relays disagree.
+
+Two instances without a common relay both run until the peer has heard both for 1 s, with disjoint bounds. It then names the older one in its location,
+which that instance requests because it hears nothing. No wall clock is involved.

@@ -32,3 +32,9 @@ tabs and trailing separators were rejected at first and are now read; the rest g
 | Key frames on demand | The frames after an extra key frame shrink until it is repaid. | Without that, one request a second at a multiple of 12 is a third over the ticket's rate, and the test would measure the policer. |
 
 The TCP model has no retransmission timeout, so after an outage it returns sooner than Linux would.
+
+## Details of the model in 0.3.0
+
+- **Queues.** Queued datagrams leave sooner if the cap rises, unless that was injected after they came. A fall does not delay them.
+- **`competing_flows`.** They send 1,500-byte packets with CUBIC, meet the link's loss, and have its round trip plus 20 ms. They have no pacing, HyStart or retransmission timeout, and restart after 2 s without any datagram on the link.
+- **Traces.** Datagrams share an opportunity or span several, and unused bytes are lost. At time zero, or at the start of its event, each caller is at an offset that depends on the seed, and is the same in both directions if the periods are equal.

@@ -38,3 +38,20 @@ primary never got it. The primary now has one more interval.
 
 The simulator runs the coordinator as a thread of its own, but charges no CPU for it, as before.
 The TLS listener kept one thread until [tls-on-workers.md](tls-on-workers.md).
+
+## The workers of 0.3.0
+
+Calls and lanes are placed by load. A new call goes to the worker that its ID selects, or to the least loaded one if that is above
+the mean, and stays there. A lane that is neither lossy nor congested moves from a busy worker to the least loaded one by a new
+handshake, which loses no packet. The workers share the results of their path searches.
+
+A stalled worker takes down only its own callers, who fail over. New calls and trunks start on other workers. A trunk with media
+keeps a spare lane. The traffic and the routing messages of a failed lane move to one that has delivered since the failure, and take
+a detour until there is one.
+
+A worker works in passes. It reads a batch of datagrams, loading each connection's state a few datagrams ahead, forwards
+their packets into the queues of the outgoing links, and then polls those links and sends one batch.
+
+The *coordinator* is one more thread. It runs the router and decides which trunks and lanes exist. State, such as the topology,
+the keys and a drain, is published, and each thread reads its newest value. Events are typed messages. A thread that is far
+behind loses only messages that their origin repeats, and never a command.
