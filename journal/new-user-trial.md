@@ -53,5 +53,6 @@ A model followed the docs from a fresh clone of 6994c992 on a shared VM, once ea
 |---|---|
 | `status` directly after `bootstrap` names problems on the followers. | The deployment guide now says so. |
 | `links --relays` showed a removed relay's trunks as down, under `#1`, 3 s after its removal. | The runbook now says so. |
-| An unquoted string gets the parser's message, such as "expected 'false', saw 'fr'", and a misspelt required key only "is required". | Open. |
+| An unquoted string got only the parser's message, such as "expected 'false', saw 'fr'", and `[calls]` only "must be a list of tables". | Both messages now name the fix. |
+| A misspelt required key gets only "is required", with the line of its table. | Open. |
 | `up` prints the dashboard's URL with the placeholder `API_TOKEN`, without saying that `cluster.json` has the value. | Open. |
