@@ -15,7 +15,7 @@ therefore drew small scenarios of 1 to 6 calls. All figures are simulated, on on
 | K592 | They have four outages of 150 ms, 500 ms apart. `PacketLimitDetector` then holds a limit for 20 s. First 20 s; next 15 s | 96.5; 100 | 18; 49 |
 | K593 | They have a policer of 1.5 Mbit/s (three scenarios) | 98 to 99.8 | 49 to 60 |
 | K593 | They have 0.3 Mbit/s and a queue of 20 ms, under layers of 150 and 300 kbit/s | 98.6 | 11 |
-| K594 | One call beside two TCP flows on a trunk of 2 Mbit/s with a queue of 200 ms. Both callers bypass it at once, so their audio crosses the queue three times. | Audio: 100 | Audio: 93 |
+| [K594](K594-bypass-through-the-same-queue.md) | One call beside two TCP flows on a trunk of 2 Mbit/s with a queue of 200 ms. Both callers bypass it at once, so their audio crosses the queue three times. | Audio: 100 | Audio: 93 |
 
 [The known issues](../../docs/known-issues.md) list those that remain. The cause of K593 is not traced.
 
