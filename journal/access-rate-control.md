@@ -31,7 +31,6 @@ Breaches on the tuning seeds, 1 to 200:
 | With the changes below | 2 | 2 | 0 | 0 | 0 |
 | Final, of 400 new seeds from 5001 | 1 | 12 | 0 | 1 | 0 |
 
-
 The ramp was worse than what it replaced because each failed probe left 80 to 130 ms of queue, on both callers' links. A pulse
 ends before its result is known, so its queue is bounded whatever the round trip.
 
@@ -256,3 +255,22 @@ oldest unacknowledged datagram. A long queue passed that age while acknowledgeme
 |---|---|
 | Probe sooner after the rule fires (a wrong guess) | 21 of 96 |
 | Count the stall from the last feedback (chosen) | 0 of 96 |
+
+## Measurements and window rules before release 0.3.0
+
+An acknowledgement reports each datagram's arrival time. `DeliveryHistory` derives these values from them:
+
+| Value | Definition |
+|---|---|
+| Standing delay | The minimum queue delay of about 90 ms. Jitter, stalls and batches do not raise it. |
+| Sustained rate | The highest rate that the link has certainly carried. |
+| Throughput | The delivery rate while a queue stands. |
+| Link rate | The arrival rate of datagrams that were sent together. Large frames are paced at it. |
+| Own share | The weight of the datagrams' sizes in a fit of their arrival intervals: the call's share of the bottleneck. |
+
+- A link that stalls repeatedly bounds its window by the rate in use, and repeats nothing at a timeout unless it also loses datagrams. Delay in the other direction widens that window.
+- When acknowledgements are 45 ms late, redundancy stops.
+- When they are over half a deadline late on any other link, audio waits too, and is dropped if it would be late.
+- A link near the audio's rate sends several audio packets per datagram. If audio still does not fit, the sender drops the excess.
+- The primary relay keeps sending audio to a caller that has been silent for up to 4 s, since only the uplink may have failed.
+- The recovery budget falls behind a long queue, so that a failover does not add to it.

@@ -183,3 +183,43 @@ and the checker the second after the admission. That is the limit described in c
 Limits per source address were rejected: addresses are forged over UDP and shared behind a NAT. Hellos are limited by their
 bytes and by their credential, checked before any cryptography and counted only once authentic, so neither a replay nor a
 forgery locks out the ticket's holder. A full TLS listener evicts an unauthenticated stream of the address that has the most.
+
+## Rules and goodput before release 0.3.0
+
+A worker with a backlog compares two numbers:
+
+- **Demand** is predicted for each priority limit, from the rates at which packets arrive and the cost that they have on this host.
+- **Supply** is the CPU time that it gets while it has work. A quota shows only while it is exhausted, so a worker that sheds polls without
+  sleeping for a tenth of the time. A few stalls in a row lower only the mean.
+
+| State | What the worker does |
+|---|---|
+| No backlog | Restores flows whose predicted cost fits 90% of the supply. |
+| Backlog | Sheds video and pairs audio until the demand fits. Sheds calls only if the queue would otherwise grow beyond 100 ms. |
+| A backlog that does not drain | Sheds a tenth of its work, whatever the model predicts. |
+| A queue near 100 ms or above | Also drops the packets of the newest flows until it is shorter, so that the older calls stay in time. Their senders continue. |
+
+The response to a late relay costs CPU. These rules keep that from sustaining an
+overload:
+
+- Copies on a second route, detours, path searches, dials, handshakes and rendezvous draw on one budget per worker,
+  which is filled from its spare CPU. As it empties, copies stop first and detours last. It holds at least 100 ms of
+  work, unless the worker has a long queue, or pairs or sheds audio.
+- A standby invites shed callers out of that budget, so they come at a rate that follows its spare CPU. They stay for at
+  least a minute.
+- A packet that can no longer arrive in time is acknowledged and dropped before it is routed.
+- A link does not count time that its acknowledgements spent in the relay's own socket.
+- A relay with a long queue tells its callers. They then start no search or copy, wait longer before they suspect it,
+  and send fewer reports, heartbeats, probes and acknowledgements.
+
+Two simulated relays per path, on six seeds. A load of 200% means half of the CPU time that they used without a limit.
+
+| Fault | Audio on time, mean | Whole calls |
+|---|---|---|
+| A sibling's crash at a load of 200% | 97.8% | 81 to 100% |
+| 350% for half a second | 97.8% | 67 to 85% |
+| 240%, with a tenth of the time in stalls of 100 ms | 97.5% | 30 to 77%, and none on some other seeds |
+| A sudden 300%, from 2 s of 10 | 78.7% | 46 to 76% |
+| A sudden 400% | 60.7% | 0 to 53% |
+
+Two real relays with 600 calls at 190%, on a saturated host, delivered 38 to 53% of the audio and kept 3 to 25% of the calls whole in three runs.

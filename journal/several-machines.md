@@ -306,7 +306,7 @@ The report of a third scale-out run, on 4 relays, was lost.
 
 ### Final runs
 
-[docs/lab.md](../docs/lab.md#measured-on-real-machines) has their figures. They ran once each on eee2771, which lacks the later fixes of the search budget and of
+[The summary](#summary-for-020-and-021) has their figures. They ran once each on eee2771, which lacks the later fixes of the search budget and of
 copies on narrow access links.
 
 | Run | Lateness p99: emulator, load generator | Notes |
