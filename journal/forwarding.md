@@ -179,3 +179,22 @@ Removing all of the bookkeeping would give 2,730 µs, or 3.8 times coturn. Trans
 Not built: AF_XDP. It needs privileges, so it could not be the default, and it would replace `sendmmsg` and `recvmmsg`
 only. The next step for the default path is to keep sealed datagrams, not messages, in the retransmission store, which
 would save one copy, and to prefetch one datagram ahead in a batch.
+
+## Other workloads on 0.2.1
+
+These medians of three runs are from release 0.2.1.
+
+| Workload | Calls | µs per caller-second | Kernel messages per caller-second, received / sent | KiB per caller |
+|---|---|---|---|---|
+| `video` | 200 | 1,820 | 174 / 64 | 77 |
+| `audio_only` | 600 | 610 | 54 / 56 | 21 |
+| `loss_15_percent` on the trunk | 150 | 2,350 | 192 / 90 | 116 |
+| `zipf_trunks`, from one relay to 46 | 120 | 2,460 | 223 / 109 | 86 |
+
+| Workload | Result | Goal |
+|---|---|---|
+| `transit` | 0.51 million packets per CPU-second | 1 million, missed |
+| `scaling`, two valid runs | 78% and 90% of linear on 8 workers | 85% |
+| `latency_one_relay`, one run at 66% load | 1.2 ms at p50 and 2.4 ms at p99, both SDKs included | 1 ms and 5 ms for the relay alone |
+| `idle`, one run | 0.4% of a core and 16 MiB | |
+| `gateway`, with one three-layer call | 2% of a core and 16 MiB | |

@@ -293,3 +293,20 @@ After the changes above, the same comparison with 10 calls and 27 s on a busy ma
 in which we missed 1.2% of video2 and libsrt per hop 1.9%. Both runs of `four_hop_loss` were invalid; we missed 18.7%
 and 1.7% of video2 in them, and libsrt per hop 2.1% and 5.1%. A run of `four_hop_bursts` with 100 calls, with the
 emulator 67 ms late at p99, missed 2% of audio and 61% of video2.
+
+## The mechanisms of 0.3.0
+
+| Situation | Repair |
+|---|---|
+| No loss | None. Audio with no round left and no [duplicate](../docs/routing.md) gets one copy if it is a small share of the link's bytes. |
+| Audio | Copies or sliding-window parity inside later datagrams, as far as the link has room |
+| Audio on a busy trunk with light loss | Parity over short blocks of datagrams |
+| Audio with a short slack, severe loss or overflow | Up to 6 copies, in datagrams of their own if necessary |
+| Audio with no round to spare, behind a trunk's bottleneck | Block parity in small datagrams, spread in time, since a full queue drops large datagrams and bursts |
+| Video with short rounds to spare, and peer reports | Retransmission |
+| Other video | Parity over blocks of up to 64 datagrams, interleaved under bursts. Copies if the link is too thin or the slack too short. |
+| A suspect trunk whose peer is silent | Audio is sent once more just before it expires, because the end of a cut is known only a round trip later. |
+| [TLS transport](../docs/tls.md) | Only control messages are retransmitted. |
+
+Messages are split so that every datagram of a batch but the last is full, which makes the batch one GSO message. A split message is exposed
+to loss twice, so under heavier loss messages stay whole, unless parity or several retransmissions cover them or the link is very fast.

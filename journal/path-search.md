@@ -40,3 +40,16 @@ queue for seconds, because the clean sibling was assumed to share the bottleneck
 the moves within a full region pair, so probes now test it: a sibling whose last two round trips are 80 ms shorter does
 not share the queue. The first version measured the queue against the path's least round trip, and missed 54368, whose
 path was first used when the queue was already full.
+
+## Figures before release 0.3.0
+
+The following come from
+`routing_test --gtest_also_run_disabled_tests --gtest_filter='*Storm*:*Speed*'`, the real ones on a shared AMD EPYC machine.
+
+| | 320 relays | 1,000 relays |
+|---|---|---|
+| Convergence after a cold start, simulated | 2.0 s; 5.6 s with uneven regions | 4.2 s |
+| After a region restarts | 2.0 s; 7.6 s | 5.5 s |
+| Route lookup for a packet, real | 16 ns | 16 ns |
+| One search | 13 µs | 36 µs |
+| First packet to a new egress | 48 µs | 95 µs |
