@@ -143,6 +143,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [Independent checks of the promises](independent-check.md)
 - [Trial as a new user](new-user-trial.md)
 - [Measurements for release 0.2.0](release-measurements.md)
+- [Scenario results of releases 0.2.0 and 0.2.1](results-of-0.2.md)
 - [Review of changed tests](test-review.md)
 - [Review of the tests that changed with wire version 3](test-review-wire-3.md)
 - [Review of the tests that changed with the redesigns](test-review-redesigns.md)

@@ -68,3 +68,15 @@ Simulated; neither ran on real processes.
   With wrong costs it refuses none and keeps all calls whole. The likely reason is that the limit is relative to the slowest relay, so that the others have room. Neither miss was diagnosed.
 
 Nothing was built for a host's limit on packets a second (K272). Its real case passed in one run of two.
+
+## The lab of 0.3.0
+
+The [events](../docs/scenarios.md#events) `stall` and `limit_cpu` withhold CPU. A limit is granted every 5 ms and does not
+accumulate. `run` enforces both with SIGSTOP and SIGCONT. A relay can overrun its limit by one kernel tick, which it
+repays. The signals cost a relay up to 0.05 cores of its budget, so a limit is harsher in `run` than in `simulate`.
+
+`simulate` runs the workers' loop on a model that charges each pass, kernel message, byte, packet, handshake and searched
+link its cost from `src/common/cpu_work.h`. `simulation.relay_cpu_seconds` in the report is the sum.
+Each relay's costs vary by up to 12% every half second, as on a shared host.
+`bench/cpu/calibrate.py build/wovenline` fits those costs to real relays. On its ten workloads, the table gives 94 to
+129% of the measured CPU time.
