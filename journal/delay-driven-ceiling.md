@@ -47,7 +47,7 @@ Each row compares two settings of an intermediate version. Bad windows of the tu
 | Immediate acknowledgements; pacing at 1.2 times the capacity; a link counts as stalling after one stall | No clear effect |
 | Only a busy bottleneck lowers the ceiling | 20 to 30 kbit/s more on the link with jitter, and 0.1 to 0.8 points more bad windows |
 
-The rows for flushes, K591 and K592 do not depend on the ceiling, and could be taken alone.
+The rows for flushes, K591 and K592 do not depend on the ceiling, but [only that for K591](bugs/K591-differential-search.md#attempts-that-failed) has passed the tests without it.
 
 ## What must change first
 
