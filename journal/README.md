@@ -143,6 +143,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [Fuzzing behind the authentication, and what CI checks](fuzzing-and-ci.md)
 - [Independent checks of the promises](independent-check.md)
 - [Trial as a new user](new-user-trial.md)
+- [Measurements for release 0.3.0](results-of-0.3.md)
 - [Measurements for release 0.2.0](release-measurements.md)
 - [Scenario results of releases 0.2.0 and 0.2.1](results-of-0.2.md)
 - [Review of changed tests](test-review.md)

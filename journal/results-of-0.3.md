@@ -1,0 +1,32 @@
+# Measurements for release 0.3.0
+
+[docs/results.md](../docs/results.md) has the figures. None of these builds contains a fix of K611.
+
+| Runs | Build | Seeds |
+|---|---|---|
+| Simulated scenarios, searches and scorecard, and cb43185 beside them | 01a5c222 | 41011 to 41013, and as stated there |
+| `herding`, simulated in 7 minutes on 12 threads and 12.4 GiB | 6994c992, before the changes to detours | 41001 |
+| Real processes | 3cabcbfa | 41021 to 41023; 41 for call quality |
+
+## Real processes
+
+Three alternating runs beside cb43185 on an otherwise idle AMD EPYC virtual machine. `cpu_overload` had 12 cores, the forwarding benchmark 12, and `real_links` 8, all at once.
+Only the new build can play `real_links`, so its runs had a busier machine. Coturn was 5 to 8% slower in them, which makes the ratio the fairer figure.
+The host withheld CPU in the third pair: cb43185's `cpu_overload` and the new `real_links` (7.4% bad windows, a gap of 2.7 s) were invalid, and the new build's other output was not kept.
+
+| Figure | cb43185 | 3cabcbfa |
+|---|---|---|
+| Calls per core with 140 calls on two relays | 245, 260, 233 | 192, 195 |
+| Coturn with the same calls | 100, 97, 89 | 92, 93 |
+| Ratio | 2.45, 2.66, 2.62 | 2.09, 2.11 |
+| `cpu_overload`: whole calls (expected 35%, target 50%) | 30%, 40%, invalid | Target met twice |
+
+140 calls load a relay to about a third, where batches are small, so these ratios are below those at the highest load. That search was not run on the new build.
+
+## What the figures say
+
+- The simulator has no bad window in `cpu_overload`, and real processes have 26%. Its CPU costs were not calibrated again after the redesigns; whether that is the cause is untested.
+- Against direct WebRTC, the mesh wins on lossy trunks, and freezes more on all four mobile links. With outages, Chromium conceals half as much, while it plays 1.25 s behind, which the deadline forbids us.
+  Against Chromium with redundant audio, the mean concealed share is 2.57% to 2.16%. Six calls of 30 s are a small sample.
+
+Not run: the full `world_wide`, the herd and the scale-out on several machines, and the scorecard with 32 workers.
