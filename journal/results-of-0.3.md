@@ -30,3 +30,8 @@ The host withheld CPU in the third pair: cb43185's `cpu_overload` and the new `r
   Against Chromium with redundant audio, the mean concealed share is 2.57% to 2.16%. Six calls of 30 s are a small sample.
 
 Not run: the full `world_wide`, the herd and the scale-out on several machines, and the scorecard with 32 workers.
+
+## Three changes were withdrawn
+
+`CpuShortage.PacketLimitOfAllHostsCostsVideoAndNoAudio` passes on 0692f96f and fails on efb614e0. The code changes between them are c65e0040 (part of K591), cba7aed3 (K594) and
+3499ae13 (two error messages). They were not bisected, and all three are reverted, so K591 and K594 are open. The builds 01a5c222 and 3cabcbfa above contain them.
