@@ -44,3 +44,17 @@ no late packet (simulated).
 
 The path oracle took each trace, and each relay under `limit_packets`, for no path. It now excuses only a trace's outages with the 5 s after them, and a limit below the audio's
 packet rate. Two tests remove audio from such runs and require a breach. One of the first 120 seeds of `--many-workers` fails, with a gap of 1.5 s under three overlapping faults (seed 100); its limit is still excused.
+
+## A second review, for the release
+
+Another model reviewed these.
+
+| Change | Verdict |
+|---|---|
+| The path oracle (2d6f5e2e) | Stricter. Each span that it excuses was excused before. A trace with a stall of over 100 ms in every 5 s is still excused throughout. |
+| `TestCaller` follows the audio target | A lighter workload, only with `follows_target`. With that line removed, 9 of the 11 tests run still pass, including all of `shared_access_link_test.cc` and `throttled_start` (simulated). The other two are newer than cb43185: the test of the target itself, and `VideoUsesAWeakRadioLinkAndRarelyFreezes`. So figures on weak links hold only for an encoder that follows the audio target. |
+| `bench/turn/other_clients.py` | Weaker for webrtcbin. The count and the 98% are the same, but the first 250 packets are no longer judged, so loss at a call's start passes. |
+| `CallersDoNotBypassATrunkThroughItsOwnStandingQueue` | Sound. It is new and asserts the cause of K594. The audio bound of its draft remains as an expected failure. |
+| `TrunkBytes`, the count of offers | The original window of 3 to 7 s and bound of 23,000, in a run of 9 s, would be as strict as before cb8f1644. In a run of 8 s, senders stop at 6.5 s. |
+
+`false_clock_bound` ends with three false wall clocks, and required a status without problems. It now requires that status names those three, permits the outvoted fourth, and still fails on any other problem.
