@@ -14,6 +14,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 
 - [The deadline proof from link to link](deadline-proof.md)
 - [The cost of the deadline proof](deadline-proof-cost.md)
+- [Expected failures that concern clocks](expected-failures-clocks.md)
 - [Mesh time](mesh-clock.md)
 - [Mesh time as UTC within the kernel's bound](kernel-clock-bound.md)
 - [Mesh time across restarts](clock-restarts.md)

@@ -98,5 +98,5 @@ On real processes and an otherwise quiet machine:
 | `--clock-faults` | 40 | 29 | 23 | 0 |
 | `--unreported-clock-faults` | 55 | 41 | 32 | **2** |
 
-**K611, open:** seeds 990000378 and 990003407 of the last search deliver 19 and 2 packets late. They did so on 72c126b7 too, and not on cb43185.
-Neither is traced, so it is not known whether they fall under the accepted assumption about a region's kernels.
+**K611:** seeds 990000378 and 990003407 of the last search deliver 19 and 2 packets late. They did so on 72c126b7 too, and not on cb43185.
+Both were [a defect of the proof](bugs/K611-trunks-without-a-baseline.md).

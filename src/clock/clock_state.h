@@ -10,6 +10,9 @@ namespace wovenline {
 // How often a relay saves its clock's state. An older state is as valid, but its intervals are wider.
 inline constexpr Duration kClockStateInterval = 5s;
 
+// The reboot across which a trunk has, or has had, a baseline.
+enum class BaselineOrigin : uint8_t { kNone, kLocalReboot, kRemoteReboot };
+
 // The clock of a trunk. It outlives the trunk's lanes.
 struct TrunkClockState {
   RelayId neighbour = kNoRelay;
@@ -18,9 +21,13 @@ struct TrunkClockState {
   // When the neighbour's last probe arrived.
   Instant receive_time;
   LinkClock clock;
+  BaselineOrigin baseline_origin = BaselineOrigin::kNone;
+  // UTC minus the neighbour's clock, by its kernel.
+  std::optional<UtcInterval> kernel_report;
 
   auto tie_fields() {
-    return std::tuple(field<1>(neighbour), field<2>(remote_clock_id), field<3>(receive_time), field<4>(clock));
+    return std::tuple(field<1>(neighbour), field<2>(remote_clock_id), field<3>(receive_time), field<4>(clock),
+                      field<5>(baseline_origin), field<6>(kernel_report));
   }
 };
 

@@ -20,6 +20,10 @@ struct LinkOffset {
   Instant expiry_time = kDistantPast;
 
   bool is_valid_at(Instant now) const { return now < expiry_time; }
+  void remove_credit() {
+    trusted = proven;
+    margin = proven.get_width();
+  }
 
   // Changes the target of translation from the remote clock to the local one.
   void translate_to_local(Instant now, std::optional<ClockTranslation>& translation) const {

@@ -15,6 +15,10 @@ constexpr Duration kProbeLifetime = 6s;
 constexpr Duration kStartupTimeout = 2s;
 // A shorter standstill is within the error bounds of two kernels.
 constexpr Duration kMinStandstill = 4ms;
+// Covers the handshake and the first probe of the longest trunk.
+constexpr Duration kBaselineWaitTime = 1s;
+// Above the round trip within a region.
+constexpr Duration kMaxSourceExtraWidth = 3ms;
 
 bool needs_reply(Instant now, const LinkClock& clock) {
   return clock.get_bounds().needs_confirmation() || !clock.get_offset(now).is_valid_at(now + kExpiryMargin);
@@ -47,6 +51,7 @@ RelayClocks::RelayClocks(const RelayClocksConfig& config, Bytes saved_state, uin
   host_ = state.host;
   for (const TrunkClockState& trunk : state.trunks) trunks_[trunk.neighbour] = {trunk};
   ready_time_ = config.expects_neighbours && trunks_.empty() ? now + kStartupTimeout : kDistantPast;
+  if (!trunks_.empty()) vote_time_ = kDistantPast;
   host_.access_kernel().add_reading(now, wall_time, std::nullopt, {});
   snapshot_.reading.time = now;
   snapshot_.reading.report.offset = host_.get_report(now).offset;
@@ -72,7 +77,45 @@ void RelayClocks::update_snapshot(Instant now) {
   snapshot_.reading.time = now;
   snapshot_.reading.report = host_.get_report(now);
   if (!config_.trusts_wall_clock) snapshot_.reading.report.max_error.reset();
+  ReportVote vote;
+  for (const auto& [neighbour, trunk] : trunks_) vote.add_evidence(collect_evidence(now, trunk));
+  const ReportDispute previous_dispute = dispute_;
+  dispute_ = std::max(vote.get_dispute(), now < vote_time_ ? ReportDispute::kAwaitingNeighbours : ReportDispute::kNone);
+  if (dispute_ != previous_dispute) {
+    for (auto& [neighbour, trunk] : trunks_) trunk.probe_time = kDistantPast;
+  }
   snapshot_.condition = find_condition(now);
+}
+
+// A silent trunk keeps its results, because the loss of a neighbour does not correct a clock.
+TrunkEvidence RelayClocks::collect_evidence(Instant now, const Trunk& trunk) const {
+  using enum TrunkEvidence::Result;
+  const WallClockReport& report = snapshot_.reading.report;
+  const std::optional<OffsetInterval> utc = to_interval(report);
+  if (!utc || trunk.clock.has_rate_error()) return {};
+  const std::optional<OffsetInterval> offset = trunk.clock.get_bounds().get_interval(now);
+  std::optional<OffsetInterval> neighbour_utc;
+  if (offset && trunk.kernel_report) neighbour_utc = trunk.kernel_report->get_offset_at(now) + *offset;
+  const bool has_other_time = neighbour_utc && !utc->overlaps(*neighbour_utc);
+  const WallClockClaim& claim = trunk.clock.get_claim();
+  // The report covers all that the neighbour's kernel allows, so a change of the delays says nothing against it.
+  const bool covers_neighbour =
+      neighbour_utc && utc->extend_to(*neighbour_utc).get_width() <= utc->get_width() + kMaxSourceExtraWidth;
+  TrunkEvidence evidence;
+  if (trunk.baseline_origin == BaselineOrigin::kLocalReboot) {
+    if (!claim.get_baseline()) {
+      evidence.baseline = kConsistent;
+    } else if (has_other_time || (!covers_neighbour && (!claim.get_offset(now) || claim.is_report_contradicted()))) {
+      evidence.baseline = kContradictory;
+    }
+  }
+  if (claim.has_history(now)) evidence.history = claim.has_local_standstill(now) ? kContradictory : kConsistent;
+  const bool is_source = offset && !has_other_time && offset->get_width() <= utc->get_width() + kMaxSourceExtraWidth;
+  const bool has_unknown_step =
+      !trunk.announced_step.contains(0us) && !trunk.announced_step.overlaps({report.min_step, report.max_step});
+  // An inherited dispute is not passed on, so it ends with the measured one.
+  evidence.has_disputed_source = is_source && (has_unknown_step || trunk.remote_dispute > ReportDispute::kInherited);
+  return evidence;
 }
 
 ClockCondition RelayClocks::find_condition(Instant now) const {
@@ -87,7 +130,9 @@ ClockCondition RelayClocks::find_condition(Instant now) const {
   }
   if (2 * wrong_rate_count > trunk_count) return ClockCondition::kWrongRate;
   if (!config_.trusts_wall_clock) return ClockCondition::kHealthy;
-  if (host_.is_kernel_contradicted() || 2 * contradiction_count > trunk_count) return ClockCondition::kContradicted;
+  if (host_.is_kernel_contradicted() || dispute_ > ReportDispute::kAwaitingNeighbours ||
+      2 * contradiction_count > trunk_count)
+    return ClockCondition::kContradicted;
   return snapshot_.is_precise() ? ClockCondition::kHealthy : ClockCondition::kImprecise;
 }
 
@@ -123,7 +168,7 @@ std::optional<ClockProbe> RelayClocks::poll_probe(Instant now, const Remote& rem
 }
 
 ClockProbe RelayClocks::create_probe(Instant now) const {
-  ClockProbe probe{.reading = snapshot_.create_reading(now), .requests_reply = true};
+  ClockProbe probe{.reading = snapshot_.create_reading(now), .requests_reply = true, .dispute = dispute_};
   const Instant snapshot_time = snapshot_.reading.time;
   const std::optional<OffsetInterval> kernel_report = host_.get_kernel_report(snapshot_time);
   if (!kernel_report || !config_.trusts_wall_clock) return probe;
@@ -155,10 +200,16 @@ RelayClocks::Trunk& RelayClocks::select_trunk(Instant now, RelayId neighbour, co
   Trunk& trunk = trunks_[neighbour];
   if (trunk.remote_clock_id != probe.reading.clock_id) {
     const std::optional<LinkBaseline> baseline = trunk.clock.create_baseline();
+    const BaselineOrigin origin =
+        trunk.clock.get_claim().get_baseline() ? trunk.baseline_origin : BaselineOrigin::kRemoteReboot;
     trunk = {{neighbour, probe.reading.clock_id, now}};
-    if (baseline) trunk.clock.set_baseline(*baseline);
+    if (baseline) {
+      trunk.clock.set_baseline(*baseline);
+      trunk.baseline_origin = origin;
+    }
   }
   if (probe.baseline && !trunk.clock.get_claim().get_last_report()) {
+    if (trunk.baseline_origin == BaselineOrigin::kNone) trunk.baseline_origin = BaselineOrigin::kLocalReboot;
     trunk.clock.set_baseline({{probe.baseline->outgoing, probe.baseline->incoming, probe.baseline->excess_error},
                               now + std::min(probe.baseline_lifetime, kWallClockDistrustTime)});
   }
@@ -198,6 +249,9 @@ void RelayClocks::add_exchange(Instant now, Trunk& trunk, const ClockProbe& prob
   }
   trunk.exchange_count = std::min(trunk.exchange_count + 1, kFastExchangeCount);
   trunk.clock.add_exchange(exchange);
+  trunk.announced_step = {probe.reading.report.min_step, probe.reading.report.max_step};
+  trunk.remote_dispute = probe.dispute;
+  vote_time_ = std::min(vote_time_, now + kBaselineWaitTime);
 
   const bool had_kernel_report = trunk.kernel_report.has_value();
   const std::optional<OffsetInterval> kernel_report =
@@ -207,18 +261,35 @@ void RelayClocks::add_exchange(Instant now, Trunk& trunk, const ClockProbe& prob
   if (kernel_report && !trunk.clock.get_bounds().needs_confirmation())
     trunk.kernel_report = {*kernel_report, std::min(request_time + probe.hold_time, now)};
   if (trunk.kernel_report && !had_kernel_report) update_snapshot(now);
-  const WallClockReport local_report = snapshot_.create_reading(now).report;
-  if (local_report.max_error && probe.reading.report.max_error) {
-    trunk.clock.add_reports(extract_new_steps(local_report, trunk.local_step),
-                            extract_new_steps(probe.reading.report, trunk.remote_step));
-  }
+  add_reports(now, trunk, probe.reading.report);
   ready_time_.store(kDistantPast, std::memory_order_relaxed);
+}
+
+// A disputed report counts only on a trunk whose own measurements precede the fault.
+void RelayClocks::add_reports(Instant now, Trunk& trunk, const WallClockReport& remote_report) const {
+  const ReportDispute dispute = std::max(dispute_, trunk.remote_dispute);
+  WallClockClaim& claim = trunk.clock.access_claim();
+  if (dispute != ReportDispute::kNone && trunk.baseline_origin == BaselineOrigin::kNone &&
+      (dispute >= ReportDispute::kSinceBoot || !claim.has_history(now))) {
+    claim = {};
+    trunk.local_step = trunk.remote_step = {};
+    return;
+  }
+  // A baseline that has matched by chance must not outlast the dispute.
+  if (dispute >= ReportDispute::kSinceBoot && claim.get_baseline()) claim.discard_offset();
+  const WallClockReport local_report = snapshot_.create_reading(now).report;
+  if (!local_report.max_error || !remote_report.max_error) return;
+  trunk.clock.add_reports(extract_new_steps(local_report, trunk.local_step),
+                          extract_new_steps(remote_report, trunk.remote_step));
 }
 
 LinkOffset RelayClocks::get_offset(Instant now, const Remote& remote) const {
   const std::scoped_lock lock(mutex_);
   const Trunk* trunk = find_trunk(remote);
-  return trunk != nullptr ? trunk->clock.get_offset(now) : LinkOffset{};
+  if (trunk == nullptr) return {};
+  LinkOffset offset = trunk->clock.get_offset(now);
+  if (std::max(dispute_, trunk->remote_dispute) >= ReportDispute::kSinceBoot) offset.remove_credit();
+  return offset;
 }
 
 Duration RelayClocks::estimate_outgoing_delay(Instant now, RelayId neighbour, Duration round_trip_time) const {

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "clock/clock_state.h"
+#include "clock/report_vote.h"
 #include "wire/clock_condition.h"
 
 namespace wovenline {
@@ -69,20 +70,23 @@ class RelayClocks {
     // The reading.time of the neighbour's last probe.
     std::optional<Instant> remote_send_time;
     int exchange_count = 0;
-    // UTC minus the neighbour's clock, by its kernel.
-    std::optional<UtcInterval> kernel_report;
     // The sum of each end's steps in the last reports that clock received.
     OffsetInterval local_step;
     OffsetInterval remote_step;
+    // From the neighbour's last probe.
+    OffsetInterval announced_step;
+    ReportDispute remote_dispute = ReportDispute::kNone;
   };
 
   // nullptr if the neighbour has named another clock since.
   const Trunk* find_trunk(const Remote& remote) const;
   Trunk& select_trunk(Instant now, RelayId neighbour, const ClockProbe& probe);
   void add_exchange(Instant now, Trunk& trunk, const ClockProbe& probe, Instant request_time);
+  void add_reports(Instant now, Trunk& trunk, const WallClockReport& remote_report) const;
   ClockProbe create_probe(Instant now) const;
   ClockProbe create_probe(Instant now, Trunk& trunk);
   void update_snapshot(Instant now);
+  TrunkEvidence collect_evidence(Instant now, const Trunk& trunk) const;
   ClockCondition find_condition(Instant now) const;
 
   const RelayClocksConfig config_;
@@ -90,6 +94,9 @@ class RelayClocks {
   mutable std::mutex mutex_;
   HostClock host_;
   HostClockSnapshot snapshot_;
+  ReportDispute dispute_ = ReportDispute::kNone;
+  // When the neighbours' baselines have had time to arrive. kNever before the first exchange of this clock.
+  Instant vote_time_ = kNever;
   std::map<RelayId, Trunk> trunks_;
 };
 

@@ -46,8 +46,11 @@ void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, c
   }
   const OffsetInterval expected = last_report_.value_or(reported).get_offset_at(now);
   // A step fits within a report that has widened, as in a partition, so only the end that took it has seen it.
-  if (expected.overlaps(offset) && is_narrower(offset.widen_by(kDelayTolerance), expected) &&
-      steps_.get_sum(now) == OffsetInterval{} && !earlier_step.contains(0us)) {
+  // So does one that exceeds the error bounds of one kernel, but not those of both.
+  const bool may_hide_step =
+      is_narrower(offset.widen_by(kDelayTolerance), expected) || !expected.contains(offset.get_midpoint());
+  if (expected.overlaps(offset) && may_hide_step && steps_.get_sum(now) == OffsetInterval{} &&
+      !earlier_step.contains(0us)) {
     steps_.add_step(now, earlier_step);
   }
   steps_.compare_offsets(now, expected, offset);
@@ -59,8 +62,7 @@ void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, c
       baseline_ ? cover_baseline(baseline_->delays, offset, measured) : cover_steps(now, offset, measured);
   is_report_contradicted_ =
       !claim || !claim->overlaps(offset) || claim->get_width() > offset.get_width() + 2 * kDelayTolerance;
-  const bool is_established = now - first_report_time_ >= kInitialReportTime;
-  if (claim && (!accepted_ || !is_established || !accepted_->supersedes(*claim, now))) accepted_ = {*claim, now};
+  if (claim && (!accepted_ || !has_history(now) || !accepted_->supersedes(*claim, now))) accepted_ = {*claim, now};
 }
 
 // A step that both ends take cancels, whatever the time between the two. Until then, either time can be the true one.

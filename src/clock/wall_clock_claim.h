@@ -24,12 +24,17 @@ class WallClockClaim {
   // reported, and is read in the first call.
   void add_report(Instant now, const RelativeInterval& reported, const OffsetInterval& earlier_step,
                   const OffsetInterval& measured);
+  // The next report replaces the offset, even if it is wider or contradicted.
+  void discard_offset() { accepted_.reset(); }
   std::optional<OffsetInterval> get_offset(Instant now) const {
     return accepted_ ? std::optional(accepted_->get_offset_at(now)) : std::nullopt;
   }
   const std::optional<RelativeInterval>& get_last_report() const { return last_report_; }
   // Whether a measurement disagreed with the last report by more than jitter explains.
   bool is_report_contradicted() const { return is_report_contradicted_; }
+  // Whether the first report is older than kInitialReportTime, so that a later fault of a clock shows as a change.
+  bool has_history(Instant now) const { return last_report_ && now - first_report_time_ >= kInitialReportTime; }
+  bool has_local_standstill(Instant now) const { return has_standstill_ && steps_.get_sum(now).min < 0us; }
 
   // For the claim that replaces this one after a reboot of either end. current_route is from the last exchanges, if
   // they agree.
@@ -41,7 +46,7 @@ class WallClockClaim {
 
   auto tie_fields() {
     return std::tuple(field<1>(last_report_), field<2>(accepted_), field<3>(steps_), field<4>(baseline_),
-                      field<5>(has_standstill_));
+                      field<5>(has_standstill_), field<6>(is_report_contradicted_));
   }
 
  private:

@@ -55,6 +55,9 @@ struct LinkDelays {
   }
 };
 
+// Why a relay's report of UTC gives no credit on a new trunk. kSinceBoot applies to all its trunks. See ReportVote.
+enum class ReportDispute : uint8_t { kNone, kAwaitingNeighbours, kInherited, kSinceStandstill, kSinceBoot };
+
 // Sent on each lane of a trunk when it opens, and about once a second on any lane.
 struct ClockProbe {
   RelayClockReading reading;
@@ -68,11 +71,12 @@ struct ClockProbe {
   // The trunk's delays before the receiver's clock_id changed, and how long they still apply.
   std::optional<LinkDelays> baseline;
   Duration baseline_lifetime{};
+  ReportDispute dispute = ReportDispute::kNone;
 
   auto tie_fields() {
     return std::tuple(field<1>(reading), field<2>(requests_reply), field<3>(echo_time), field<4>(hold_time),
                       field<5>(uses_kernel_report), field<6>(kernel_report), field<7>(baseline),
-                      field<8>(baseline_lifetime));
+                      field<8>(baseline_lifetime), field<9>(dispute));
   }
   bool is_well_formed() const {
     return is_in_clock_range(echo_time.value_or(Instant{}).time_since_epoch()) && hold_time >= 0us &&

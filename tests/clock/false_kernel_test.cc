@@ -42,6 +42,10 @@ class FalseKernelTest : public ClockNetworkTest {
         set_trunk_delays(first, second, forward, reverse);
     }
   }
+  // With these delays, the wall clock error of false_host makes the trunk look more symmetric than it is.
+  void set_delays_that_hide_error(size_t false_host, size_t true_host, Duration error) {
+    set_trunk_delays(false_host, true_host, error > 0s ? 340ms : 30ms, error > 0s ? 30ms : 340ms);
+  }
   void cut_link(size_t first, size_t second) {
     set_link(first, second, {24h});
     trunks_.erase({first, second});
@@ -179,6 +183,120 @@ TEST_F(FalseKernelTest, RelayThatJoinsLateWaitsForTheNeighbourWithItsBaseline) {
   run_for(2s);
   set_trunk_delays(1, 2, 120ms, 40ms);
   EXPECT_LE(run_calls(30s), kRoundTripCostMs);
+}
+
+// In these tests, a measurement on one trunk contradicts a clock, and another trunk has no history that could.
+class TrunkWithoutHistoryTest : public WallClockErrorTest {};
+
+INSTANTIATE_TEST_SUITE_P(Errors, TrunkWithoutHistoryTest, testing::Values(30ms, -30ms, 180ms, -180ms));
+
+TEST_P(TrunkWithoutHistoryTest, BothEndsRebootAndAThirdRelayHasABaseline) {
+  add_two_regions(1, 3);
+  add_hosts(1);
+  set_trunk_delays(1, 4, 50ms, 50ms);
+  run_calls(10s);
+  reboot_host(4);
+  reboot_with_error({1, 2, 3}, GetParam());
+  set_delays_that_hide_error(1, 4, GetParam());
+  run_calls(20s);
+  for (Host& host : hosts) host.wall_error = 0s;
+  run_calls(10s);
+  EXPECT_EQ(get_condition(1), ClockCondition::kHealthy);
+}
+
+TEST_P(TrunkWithoutHistoryTest, DisputeOutlastsACutAndARestart) {
+  add_two_regions(1, 2);
+  add_hosts(1);
+  run_calls(10s);
+  reboot_with_error({1, 2}, GetParam());
+  run_calls(10s);
+  for (const size_t index : {1, 2}) cut_link(0, index);
+  run_for(10s);
+  for (const size_t index : {1, 2}) restart_relay(index);
+  set_delays_that_hide_error(1, 3, GetParam());
+  run_calls(20s);
+  EXPECT_EQ(get_condition(1), ClockCondition::kContradicted);
+}
+
+TEST_P(TrunkWithoutHistoryTest, CreditIsWithdrawnWhenABaselineArrivesLate) {
+  add_two_regions(1, 2);
+  add_hosts(1);
+  run_calls(10s);
+  for (const size_t index : {1, 2}) cut_link(0, index);
+  reboot_with_error({1, 2}, GetParam());
+  set_delays_that_hide_error(1, 3, GetParam());
+  run_for(10s);
+  set_region_delays(120ms, 40ms);
+  run_for(2s);
+  run_calls(20s);
+}
+
+TEST_P(TrunkWithoutHistoryTest, NewRelayJoinsARegionThatRebootedWithAFalseTime) {
+  add_two_regions(1, 2);
+  add_hosts(1);
+  run_calls(10s);
+  reboot_with_error({1, 2}, GetParam());
+  run_calls(10s);
+  add_hosts(1);
+  hosts[4].wall_error = GetParam();
+  for (const size_t index : {1, 2}) set_link(index, 4, {250us});
+  set_delays_that_hide_error(4, 3, GetParam());
+  run_calls(20s);
+}
+
+TEST_P(TrunkWithoutHistoryTest, SiblingsThatHaveSteppedDoNotConfirmARebootedRelay) {
+  add_two_regions(1, 3);
+  add_hosts(1);
+  run_calls(10s);
+  for (const size_t index : {1, 2, 3}) hosts[index].wall_error = GetParam();
+  run_calls(10s);
+  reboot_host(1);
+  set_delays_that_hide_error(1, 4, GetParam());
+  run_calls(20s);
+}
+
+TEST_P(TrunkWithoutHistoryTest, NewRelayJoinsARegionThatHasStepped) {
+  add_two_regions(1, 2);
+  run_calls(10s);
+  add_hosts(1);
+  for (const size_t index : {1, 2, 3}) hosts[index].wall_error = GetParam();
+  run_calls(10s);
+  for (const size_t index : {1, 2}) set_link(index, 3, {250us});
+  set_delays_that_hide_error(3, 0, GetParam());
+  run_calls(20s);
+}
+
+TEST_F(FalseKernelTest, TrunkOpensAfterAStandstillThatOnlyAnotherTrunkHasMeasured) {
+  add_two_regions(1, 1);
+  add_hosts(1);
+  run_calls(10s);
+  freeze_host(1, 40ms);
+  run_for(10s);
+  set_delays_that_hide_error(1, 2, -40ms);
+  run_calls(20s);
+}
+
+TEST_F(FalseKernelTest, NewTrunkHasCreditAfterATrueRebootThatMostBaselinesConfirm) {
+  add_two_regions(3, 1);
+  add_hosts(1);
+  run_calls(10s);
+  set_trunk_delays(0, 3, 330ms, 40ms);
+  reboot_host(3);
+  set_trunk_delays(3, 4, 150ms, 150ms);
+  run_calls(10s);
+  for (const size_t index : {0, 1, 2}) cut_link(index, 3);
+  EXPECT_LE(run_calls(2s), kHealthyCostMs);
+}
+
+TEST_F(FalseKernelTest, NewTrunkOfAHealthyRelayHasCreditBesideARegionThatRebootedWithAFalseTime) {
+  add_two_regions(1, 3);
+  add_hosts(1);
+  run_calls(10s);
+  reboot_with_error({1, 2, 3}, 30ms);
+  set_trunk_delays(0, 4, 150ms, 150ms);
+  run_calls(10s);
+  for (const size_t index : {1, 2, 3}) cut_link(0, index);
+  EXPECT_LE(run_calls(2s), kHealthyCostMs);
 }
 
 TEST_F(FalseKernelTest, OneProbeThatMatchesTheBaselineByChanceConfirmsNothing) {
