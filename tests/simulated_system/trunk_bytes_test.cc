@@ -17,21 +17,21 @@ struct Outcome {
   uint64_t request_count = 0;
 };
 
-Outcome simulate_long_trunk(int call_count, std::string_view settings) {
-  Simulation simulation(parse_scenario(fmt::format(R"(duration_s = 8
+Outcome simulate_long_trunk(int call_count, std::string_view settings, int duration_s = 8) {
+  Simulation simulation(parse_scenario(fmt::format(R"(duration_s = {}
 regions = [{{ name = "a" }}, {{ name = "b" }}, {{ name = "x" }}]
 links = [{{ between = ["a", "b"], delay_ms = 110 }}, {{ between = ["a", "x"], delay_ms = 62 }},
          {{ between = ["x", "b"], delay_ms = 62 }}]
 calls = [{{ name = "main", count = {}, from = "a", to = "b", video_kbit_s = [], access = {{ delay_ms = 20 }} }}]
 windows = [{{ name = "late", from_s = 4, until_s = 6 }}]
 {})",
-                                                   call_count, settings),
+                                                   duration_s, call_count, settings),
                                        "test.toml"),
                         1);
   // Until a receiver has attached, its egress requests every duplicate.
   simulation.run_until(3s);
   const RelayCounters initial_counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
-  simulation.run_until(6s);
+  simulation.run_until(7s);
   RelayCounters counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
   std::ranges::transform(counters, initial_counters, counters.begin(), std::minus());
   Outcome outcome{simulation.finish_run(), counters[static_cast<size_t>(RelayCounter::kOfferedDuplicates)],
@@ -45,8 +45,9 @@ double get_wire_cost(const Outcome& outcome) {
 }
 
 TEST(TrunkBytes, HealthyPathSendsOnlyOffersOnTheLastHopOfItsProtection) {
-  const Outcome outcome = simulate_long_trunk(60, "");
-  EXPECT_GT(outcome.offer_count, 17'500);
+  // Senders stop 1.5 s before the run ends. The 120 flows send 24,000 audio packets in the 4 s that are counted.
+  const Outcome outcome = simulate_long_trunk(60, "", /*duration_s=*/9);
+  EXPECT_GT(outcome.offer_count, 23'000);
   EXPECT_EQ(outcome.request_count, 0);
   EXPECT_LT(get_wire_cost(outcome), 3.1);
 }
