@@ -71,7 +71,7 @@ TEST(TrunkBytes, BusyTrunkRepairsLightLossOfAudioWithSmallParity) {
 events = [{ at_s = 0, action = "brownout", region = "a", loss_percent = 1 }])");
   EXPECT_GT(outcome.report["windows"]["late"]["audio"]["on_time_percent"], 99.9);
   // Headers take 1.4, and a copy would add 1.2.
-  EXPECT_LT(outcome.report["windows"]["late"]["wire"]["bytes_per_payload_byte"], 1.9);
+  EXPECT_LT(outcome.report["windows"]["late"]["wire"]["bytes_per_payload_byte"], 1.8);
 }
 
 TEST(TrunkBytes, RelayThatIsShortOfCpuAndItsCallersRelyOnRetransmission) {
