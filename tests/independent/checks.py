@@ -284,8 +284,13 @@ def check_admission_progress(record, span):
 
 
 def check_node_health(record):
-    """No process may exit by itself, and the mesh must report no problem after the last fault."""
-    return Result("", record.unexpected_exits + record.final_problems)
+    """No process may exit by itself. At the end, the mesh must report each false wall clock, and no other problem."""
+    prefixes = {name: f"Relay {name} has a wall clock that its neighbours"
+                for name in record.false_clock_relays + record.outvoted_clock_relays}
+    breaches = [problem for problem in record.final_problems if not problem.startswith(tuple(prefixes.values()))]
+    breaches += [f"the false wall clock of {name} is not reported" for name in record.false_clock_relays
+                 if not any(problem.startswith(prefixes[name]) for problem in record.final_problems)]
+    return Result("", record.unexpected_exits + breaches)
 
 
 def check_client_timing(record):

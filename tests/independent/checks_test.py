@@ -102,6 +102,11 @@ class ChecksTest(unittest.TestCase):
         yield checks.check_no_delivery, (without_deliveries, SPAN), (record, SPAN)
         yield checks.check_node_health, (record,), (Record(unexpected_exits=["a-0"]),)
         yield checks.check_node_health, (record,), (Record(final_problems=["a-0 is down"]),)
+        clock_problems = ["Relay a-0 has a wall clock that its neighbours or its trunks' delays contradict"]
+        reported = Record(false_clock_relays=("a-0",), final_problems=clock_problems)
+        for changes in ({"final_problems": []}, {"false_clock_relays": ()},
+                        {"final_problems": clock_problems + ["a-0 is down"]}):
+            yield checks.check_node_health, (reported,), (dataclasses.replace(reported, **changes),)
         statuses = {0: [(0, "connected"), *DEGRADED]}
         complete, *incomplete = (make_record(requests=[("DELETE", 204)], statuses=statuses) for _ in range(3))
         complete.ended_call_ids = incomplete[0].ended_call_ids = {"media-0"}

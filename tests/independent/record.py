@@ -70,6 +70,9 @@ class Record:
     event_gap_count: int = 0
     unexpected_exits: list = dataclasses.field(default_factory=list)
     final_problems: list = dataclasses.field(default_factory=list)
+    # The names of the relays whose wall clocks are still false at the end, and of those that they tie or outvote.
+    false_clock_relays: tuple = ()
+    outvoted_clock_relays: tuple = ()
 
     def list_sdk_callers(self):
         """Only these have statuses, statistics and routes."""

@@ -273,6 +273,8 @@ def play_false_clock_bound(testbed):
         testbed.nodes[name].set_clock(offset_ms)
         crash_nodes(testbed, testbed.select_nodes(name), time_s, time_s + 1, testbed.nodes[name].erase_disk)
     testbed.wait_until(22)
+    testbed.record.false_clock_relays = "a-0", "b-0", "b-1"
+    testbed.record.outvoted_clock_relays = ("a-1",)
 
 
 def play_capacity_falls(testbed):
