@@ -440,3 +440,41 @@ Of the 172 cases below K247 on 72c126b7, none fails that passed on cb43185. Seve
 | K247 to K264, on 2d6f5e2e | All pass but K261, which [was then fixed](cpu-cost-model.md#admission). K263 has 15.2 s without an admission. |
 
 K28's case and one of K255's gave no measurement at first, and passed on a second run.
+
+## Before release 0.3.0
+
+Real processes at full size. The totals leave out `negative_control`.
+
+| | 0692f96f, 8 cores | efb614e0, 8 cores | efb614e0, 4 or 5 shared cores |
+|---|---|---|---|
+| Scenarios passed | 26 of 29 | 18 of 20 | 16 of 18 |
+| Packets; duplicate, corrupted, cross-call or late | 43,597,046; 0 | 30,318,518; 0 | 27,113,948; 0 |
+| Most relays; longest checked gap | 6; 780 ms | 5; 717 ms | 6; 898 ms |
+| Worst flow where 98% is required | 98.7% | 97.8% | 98.9% |
+| Bad windows, all reported to both callers | 9,220 | 6,119 | 5,554 |
+| Requests, all linearizable | 130,615 | 73,179 | 70,766 |
+| Message results, all true | 27,369 | 27,466 | 18,486 |
+
+`full_video`, `relay_stalls`, `short`, `negative_control` and the four scenarios of control nodes did not run on efb614e0.
+
+| Failure | State |
+|---|---|
+| `wrong_clocks`, in all three runs | [K670](bugs/K670-corrected-clocks-stay-contradicted.md). Both runs on efb614e0 were also invalid by `client_timing`. |
+| `false_clock_bound` on 0692f96f | The run was invalid, and its check of the status [was wrong](test-review-redesigns.md#a-second-review-for-the-release). It passes with the new check. |
+| `negative_control` | K671, open: its false clock no longer makes a packet late, so only `ChecksTest` shows that `deliveries` can fail. The nine other checks fail as required. An asymmetric trunk would probably restore it. |
+| `access_beside_tcp_over_tls`, in one of three runs | The known breach, with one flow at 97.8%. |
+| `severe_cpu_shortage`, on shared cores | 4% of the calls stayed whole, against 25%. It passed all three runs on 8 cores of its own, one of them on ad5e7d1d. |
+
+400 simulated scenarios on ad5e7d1d combined reordering by up to 9.9 s, duplication, corruption, pauses and restarts, with up to 32 workers. None had a violation, and all ended with all audio on time.
+
+### The cases of known bugs, on ad5e7d1d
+
+Of 212 cases, 193 passed at first, with up to six at a time on four busy cores.
+
+| Cases | Result |
+|---|---|
+| K74, both of K77, K93, one of K114 | They could not measure, and pass on efb614e0. |
+| One of K7, K92 | They failed, and passed one repetition on 0692f96f, as on cb43185. A shortage of CPU is the likely cause, but was not shown. |
+| K104 | It failed twice on the busy host, where cb43185 failed too, and passes on efb614e0. |
+| Three of K103, K105 to K108, K138 | They fail, as on cb43185 in the earlier check. |
+| One of K11, K26, K36 | Not measured, for the reasons of the earlier check. |
