@@ -34,6 +34,16 @@ TEST(TomlTable, RefusesWrongTypesRangesAndMissingKeys) {
   EXPECT_EQ(root.get_integer("absent", 1, 8, 3), 3);
 }
 
+TEST(TomlTable, NamesTheFixForAnUnquotedString) {
+  for (const std::string value : {"berlin", "fra-0", "tokyo", "nyc", "iad", "“a”"}) {
+    EXPECT_THAT([&] { parse_toml("name = " + value + "\n"); }, throws_input_error("must be in ASCII quotes")) << value;
+  }
+}
+
+TEST(TomlTable, NamesTheFixForATableInPlaceOfAListOfTables) {
+  EXPECT_THAT([] { parse_toml("[calls]\n").get_tables("calls"); }, throws_input_error("start each with [[calls]]"));
+}
+
 TEST(TomlTable, ReadsByteOrderMarkAndCrlfLikeACleanFile) {
   const TomlTable root = parse_toml(
       "\xef\xbb\xbf"

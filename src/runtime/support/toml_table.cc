@@ -38,6 +38,18 @@ void reject_deep_keys(std::string_view text, const std::filesystem::path& path) 
 
 std::optional<std::string> convert_string(const toml::node& node) { return node.value_exact<std::string>(); }
 
+// toml++ reports an unquoted string as a value of no type, or as the Boolean or number that starts with its letter.
+std::string describe_parse_error(const toml::parse_error& error) {
+  const std::string_view description = error.description();
+  for (const std::string_view symptom :
+       {"could not determine value type", "expected 'true'", "expected 'false'", "expected 'inf'", "expected 'nan'"}) {
+    if (description.find(symptom) != std::string_view::npos) {
+      return fmt::format("{}; a string must be in ASCII quotes", description);
+    }
+  }
+  return std::string(description);
+}
+
 }  // namespace
 
 struct TomlTable::State {
@@ -113,7 +125,7 @@ TomlTable TomlTable::parse_text(std::string_view text, const std::filesystem::pa
     const toml::source_position position = error.source().begin;
     const std::string cause =
         holds_secrets ? fmt::format("invalid TOML at column {}; a secret must be in quotes", position.column)
-                      : std::string(error.description());
+                      : describe_parse_error(error);
     throw InputError(fmt::format("{}:{}: {}", path.string(), position.line, cause));
   }
 }
@@ -211,6 +223,9 @@ std::vector<SocketAddress> TomlTable::get_addresses(std::string_view key) const 
 }
 
 std::vector<TomlTable> TomlTable::get_tables(std::string_view key) const {
+  if (state_->table->get_as<toml::table>(key) != nullptr) {
+    reject_value(key, fmt::format("must be a list of tables; start each with [[{}{}]]", state_->key_prefix, key));
+  }
   return state_->convert_list<TomlTable>(key, state_->read_node(key), "tables", [&](const toml::node& node) {
     return node.is_table() ? std::optional(state_->make_child(key, *node.as_table())) : std::nullopt;
   });
