@@ -114,5 +114,28 @@ events = [{ at_s = 4, action = "black_hole", target = "a" }, { at_s = 4.3, actio
   EXPECT_LT(Simulation(scenario, 1).finish_run()["audio"]["max_gap_ms"].get<double>(), 1000);
 }
 
+// K594. The callers' links to each other's relays cross the same queue as the trunk.
+TEST(FailoverRegression, CallersDoNotBypassATrunkThroughItsOwnStandingQueue) {
+  constexpr std::string_view kScenario = R"(duration_s = 30
+warmup_s = 5
+seed = {}
+regions = [{{ name = "a", relays = 1 }}, {{ name = "b", relays = 1 }}]
+links = [{{ between = ["a", "b"], delay_ms = 70, capacity_mbit_s = 2, queue_ms = 200, competing_flows = 2 }}]
+calls = [{{ name = "main", count = 1, from = "a", to = "b", video_kbit_s = [300], access = {{ delay_ms = 10 }} }}]
+)";
+  for (int seed = 1; seed <= 6; ++seed) {
+    Simulation simulation(parse_scenario(fmt::format(kScenario, seed), "test.toml"), 1);
+    for (Duration time = 5s; time <= 30s; time += 250ms) {
+      simulation.run_until(time);
+      SCOPED_TRACE(fmt::format("seed {} at {} s", seed, to_seconds(time)));
+      for (const RelayIndex index : {0, 1}) {
+        ASSERT_EQ(simulation.get_caller(index).get_client()->get_statistics().failover_count, 0U);
+        for (const auto& route : simulation.get_relay(index).get_relay()->get_status().routes)
+          ASSERT_EQ(route.route.size(), 2U);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace wovenline

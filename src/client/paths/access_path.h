@@ -109,10 +109,10 @@ struct AccessPath {
   Duration get_link_delay() const { return get_round_trip_time() + get_repair_time(); }
   bool is_congested() const { return get_loss_fraction() > kHighLossFraction || queue_delay > kMaxJitter; }
   // Whether it crosses the bottleneck at which a trunk sheds. Calls that may bypass that trunk accept the loss of a
-  // brownout as random.
+  // brownout as random. queue_delay omits a queue that is older than the link, so they also check the round trip.
   bool shares_bottleneck(bool is_route_narrow) const {
     return is_remote && (get_loss_fraction() > (is_route_narrow ? kMaxRandomLossFraction : kHighLossFraction) ||
-                         queue_delay > kMaxJitter);
+                         queue_delay > kMaxJitter || (is_route_narrow && get_round_trip_time() > kMaxLinkDelay));
   }
   // Nothing sheds the link to a remote relay, so the probes of many callers would keep it full.
   bool is_behind_full_link() const { return is_remote && is_congested() && get_link_delay() > kMaxLinkDelay; }
