@@ -108,7 +108,7 @@ A caller that left a lossy link to a remote relay withdrew that relay at once, a
 | While the new primary has no route to the peer, which misses a peer that is attached to it too | 8 |
 | **While the peer reports it as its egress** | 1 (seed 23, not traced) |
 
-## A single call on a thin trunk: open
+## A single call on a thin trunk
 
 A trunk of 40 ms under one call with layers of 300, 500 and 800 kbit/s falls to 0.6 Mbit/s. With a queue of 100 ms and no loss, 96% of video0 is on time, against 94% on 0.2.1.
 The regression needs loss, and has two causes. After a probe that delivered 570 to 600 kbit/s, the estimate returns to the model's 520. And the overhead, with audio's redundancy, takes 100 kbit/s.
@@ -116,11 +116,21 @@ The regression needs loss, and has two causes. After a probe that delivered 570 
 | video0 on time; decodable, %, means of 9 seeds | Queue of 20 ms | Queue of 100 ms, 3% loss, 5 ms jitter |
 |---|---|---|
 | 0.2.1 | 82; 63 | 81; 36 |
-| Now | 81; 66 | 31; 15 |
+| Before | 81; 66 | 31; 15 |
 | A probe's throughput holds until a queue or loss refutes it | 82; 69 | 45; 19 |
 | Audio gets only its most valuable copies from a tenth of the capacity, not a fifth | 91; 82 | 65; 37 |
 | Half of the overhead is ignored | 90; 82 | 56; 24 |
-| The third and fourth rows: [thin_trunk_video.patch](../experiments/thin_trunk_video.patch) | 92; 84 | 82; 61 |
+| **The third and fourth rows** | 92; 84 | 82; 61 |
 
 Audio stayed at 100%. On 20 new seeds of `trunk_fall`, both changes kept the goal, with 99.7% of the fitting video against 99.5.
-They are not in the product, because they reduce audio's redundancy on most bottlenecks that carry only video0, and the regression tests and herds were not run with them.
+Both are in the product. They reduce audio's redundancy on most bottlenecks that carry only video0, so they were checked on new seeds:
+
+| Means | 0.2.1 | Before | Both changes |
+|---|---|---|---|
+| The lossy thin trunk, seeds 101 to 112: video0 on time; decodable, % | 84; 39 | 36; 17 | 86; 69 |
+| Its 99th percentile of audio latency, ms | 194 | 138 | 190 |
+| Its concealed audio, % | | 1.5 | 1.6 |
+| `herding_tiny`, seeds 101 to 103: bad windows; video0, % | | 0; 94.6 | 0; 94.6 |
+| `cable_cut`, the same | | 0.52; 88.9 | 0.71; 89.1 |
+
+The latency is that of the queue which the video now fills. One seed makes the difference in `cable_cut`'s bad windows, 1.6 against 2.1%.

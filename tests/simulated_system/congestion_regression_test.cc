@@ -68,6 +68,15 @@ windows = [{ name = "settled", from_s = 4, until_s = 6 }]
   EXPECT_GE(simulate_mean(text, "/windows/settled/video1/on_time_percent", 6), 90);
 }
 
+TEST(CongestionRegression, SingleCallKeepsVideo0OnAThinLossyTrunk) {
+  const std::string text = std::string(kRegions) + R"(duration_s = 25
+links = [{ between = ["a", "b"], delay_ms = 40 }]
+calls = [{ name = "main", count = 1, from = "a", to = "b", video_kbit_s = [300, 500, 800] }]
+events = [{ at_s = 3, action = "set_link", between = ["a", "b"], capacity_mbit_s = 0.6, queue_ms = 100, loss_percent = 3, jitter_ms = 5 }]
+)";
+  EXPECT_GE(simulate_mean(text, "/video0/on_time_percent", 6), 70);
+}
+
 TEST(CongestionRegression, TrunkYieldsVideo1ToAnotherTrunksVideo0) {
   const std::string text = std::string(kRegions) + R"(duration_s = 15.5
 links = [{ between = ["a", "b"], delay_ms = 30 }]

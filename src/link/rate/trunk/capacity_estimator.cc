@@ -123,7 +123,17 @@ void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const
   capacity_ = is_competing() ? cross_traffic_.get_rate_share() : get_fit().capacity;
   if (phase_ == Phase::kHold && !get_fit().has_queue)
     capacity_ = std::max(capacity_, measure_throughput(now, pool, kHoldThroughputWindow));
+  if (!is_probed_capacity_valid(now, pool)) probed_capacity_ = {};
+  capacity_ = std::max(capacity_, probed_capacity_);
   if (capacity_ * kSufficientHeadroom < probe_start_capacity_) failed_probe_count_ = 0;
+}
+
+// On a thin lossy link, the model's fit can be below the rate that a probe has just delivered.
+bool CapacityEstimator::is_probed_capacity_valid(Instant now, const LanePool& pool) const {
+  if (phase_ != Phase::kHold || capacity_ * kMaxEstimateError < probed_capacity_) return false;
+  return now - phase_start_time_ <= kHoldThroughputWindow ||
+         (queue_delay_ <= kMinUrgentQueueDelay &&
+          pool.sum_delivery({now - kHoldThroughputWindow}).get_loss() <= path_loss_ + 2 * kLossTolerance);
 }
 
 const PathFit& CapacityEstimator::get_fit() const {
@@ -232,7 +242,7 @@ void CapacityEstimator::enter_phase(Instant now, Phase phase) {
     displaced_capacity_ = {};
   } else if (phase == Phase::kProbe) {
     model_.limit_evidence(get_fit().capacity, kProbeStartEvidence);
-    probe_rate_ = probe_start_capacity_ = capacity_ = get_fit().capacity;
+    probe_rate_ = probe_start_capacity_ = capacity_ = std::max(get_fit().capacity, probed_capacity_ * kHoldGain);
   }
   phase_ = phase;
   phase_start_time_ = now;
@@ -241,6 +251,7 @@ void CapacityEstimator::enter_phase(Instant now, Phase phase) {
 void CapacityEstimator::continue_probe(Instant now, const LanePool& pool) {
   const DataRate throughput = measure_throughput(now, pool, kProbeThroughputWindow);
   if (throughput > probe_start_capacity_ * kMinCapacityRise) capacity_ = std::max(capacity_, throughput);
+  probed_capacity_ = capacity_;
   const double min_growth = model_.get_evidence() < kMinHoldEvidence ? kRefutedProbeGrowth
                             : failed_probe_count_ == 0               ? kFirstProbeGrowth
                                                                      : kRepeatedProbeGrowth;

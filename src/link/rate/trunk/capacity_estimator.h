@@ -65,6 +65,7 @@ class CapacityEstimator {
   double get_required_evidence(Instant now) const;
   bool is_test_complete(const LanePool& pool) const;
   bool is_probe_due(Instant now) const;
+  bool is_probed_capacity_valid(Instant now, const LanePool& pool) const;
   void enter_phase(Instant now, Phase phase);
   void continue_probe(Instant now, const LanePool& pool);
 
@@ -90,6 +91,8 @@ class CapacityEstimator {
   Duration buffer_delay_{};
   DataRate probe_rate_;
   DataRate probe_start_capacity_;
+  // What the last probe has delivered. Zero once a queue or loss has refuted it.
+  DataRate probed_capacity_;
   int failed_probe_count_ = 0;
   // In the last period, by the likeliest bottleneck.
   bool is_bottleneck_full_ = false;

@@ -100,8 +100,10 @@ constexpr double kMaxDuplicateCoveredLoss = 0.001;
 // What the repair of audio assumes before an expected overflow.
 constexpr double kExpectedOverflowLoss = 0.25;
 constexpr Duration kExpectedRoundTripRise = 150ms;
-// Audio with this share of a bottleneck has room for no duplicates, and for only the most valuable copies.
+// Audio with this share of a bottleneck has room for no duplicates.
 constexpr double kMinConstrainedAudioShare = 0.2;
+// Beyond this share, it gets only the most valuable copies, since the others would displace video0.
+constexpr double kMaxFullRedundancyAudioShare = 0.1;
 // From about this loss on, late acknowledgements usually mean no queue, and repair needs its rate.
 constexpr double kMinLastingLoss = 0.06;
 // Timeouts come every 20 ms. After this many, the silence is a failure, which another path has to bridge.
@@ -323,7 +325,7 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
   // Behind a bottleneck, part of the loss may be overflow. Copies of audio with a low share only displace video.
   conditions.loss_fraction = std::min(observed_loss, path_loss + (is_paced ? 0 : kMaxUnverifiedLoss));
   conditions.has_spare_rate_for_audio = is_audio_share_low(summary);
-  conditions.is_audio_constrained = exceeds_audio_share(kMinConstrainedAudioShare);
+  conditions.is_audio_constrained = exceeds_audio_share(kMaxFullRedundancyAudioShare);
   const double unverified_loss = allocation_.has_capacity() ? kMaxPacedUnverifiedLoss : kMaxUnverifiedLoss;
   conditions.audio_loss_fraction =
       conditions.has_spare_rate_for_audio ? observed_loss : std::min(observed_loss, path_loss + unverified_loss);
