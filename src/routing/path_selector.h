@@ -66,7 +66,7 @@ class PathSelector {
   void record_bottleneck(Instant now, RelayId from, RelayId to, const BottleneckLoad& load);
   // Appends the probes that are due, and moves flows between paths.
   void poll(Instant now, std::vector<PathProbe>& probes);
-  // Cheap; kNever while no path is in use.
+  // Cheap; kNever while no path is in use or silent.
   Instant get_next_timeout() const { return next_tick_time_; }
   // Searches then draw on budget, which outlives the selector.
   void set_recovery_budget(RecoveryBudget& budget) { finder_.set_recovery_budget(budget); }
@@ -89,6 +89,7 @@ class PathSelector {
   Egress* find_egress(RelayId relay) const;
   Egress* add_egress(Instant now, RelayId relay);
   void remove_idle_egresses(Instant now);
+  void probe_silent_routes(Instant now, std::vector<PathProbe>& probes);
   void invalidate_paths();
   // Publishes this worker's rate, and returns the sum of all workers.
   IngressLoad update_relay_load();

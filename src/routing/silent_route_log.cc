@@ -1,6 +1,7 @@
 #include "routing/silent_route_log.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wovenline {
 namespace {
@@ -9,8 +10,8 @@ namespace {
 constexpr Duration kMinOverdueTime = 3s;
 // The other paths are probed within this time, which clears their relays.
 constexpr Duration kClearingTime = 1s;
-// Flows leave a silent route, and then nothing probes it.
-constexpr Duration kRetentionTime = 60s;
+// Of a route that no flow uses. A relay that forwards again is cleared within this time.
+constexpr Duration kProbeInterval = 5s;
 // The routes through one relay give the same finding, so a sample of them suffices.
 constexpr size_t kMaxEntryCount = 16;
 
@@ -19,9 +20,19 @@ constexpr size_t kMaxEntryCount = 16;
 void SilentRouteLog::record_silence(Instant now, const Route& route, Duration overdue_time) {
   if (overdue_time < kMinOverdueTime) return;
   if (const auto entry = std::ranges::find(entries_, route, &Entry::route); entry != entries_.end()) {
-    entry->last_time = now;
-  } else if (entries_.size() < kMaxEntryCount) {
-    entries_.push_back({route, route, now, now});
+    entry->probe_time = now;
+    return;
+  }
+  if (entries_.size() == kMaxEntryCount) remove_redundant_entry();
+  if (entries_.size() < kMaxEntryCount) entries_.push_back({route, route, now, now});
+}
+
+// Otherwise the routes through one relay would hide a second one for as long as the first drops packets.
+void SilentRouteLog::remove_redundant_entry() {
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    if (std::ranges::find(entries_.begin(), entry, entry->suspects, &Entry::suspects) == entry) continue;
+    entries_.erase(entry);
+    return;
   }
 }
 
@@ -36,8 +47,34 @@ void SilentRouteLog::record_hop_failure(const Route& route) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.route == route; });
 }
 
-std::vector<Route> SilentRouteLog::collect_suspect_groups(Instant now) {
-  std::erase_if(entries_, [&](const Entry& entry) { return now - entry.last_time > kRetentionTime; });
+void SilentRouteLog::record_rejection(const Route& route) {
+  for (Entry& entry : entries_) entry.is_rejected |= entry.route == route;
+}
+
+std::vector<Route> SilentRouteLog::take_due_probes(Instant now,
+                                                   const std::function<std::optional<Route>(RelayId)>& find_route) {
+  std::vector<Route> routes;
+  for (Entry& entry : entries_) {
+    if (now - entry.probe_time < kProbeInterval) continue;
+    entry.probe_time = now;
+    const RelayId suspect = entry.suspects.back();
+    // The route that was silent is preferred, because a relay may answer its own probes and still forward none.
+    if (std::exchange(entry.is_rejected, false) || !entry.route.contains(suspect)) {
+      const std::optional<Route> route = find_route(suspect);
+      if (!route) {
+        // An unreachable relay is reported as that. It may also explain the silence alone.
+        entry.suspects = {};
+        continue;
+      }
+      entry.route = *route;
+    }
+    routes.push_back(entry.route);
+  }
+  std::erase_if(entries_, [](const Entry& entry) { return entry.suspects.empty(); });
+  return routes;
+}
+
+std::vector<Route> SilentRouteLog::collect_suspect_groups(Instant now) const {
   std::vector<Route> groups;
   for (const Entry& entry : entries_) {
     if (now - entry.first_time > kClearingTime) groups.push_back(entry.suspects);
