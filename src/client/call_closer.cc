@@ -7,6 +7,12 @@ namespace {
 
 // At 15% loss, all are lost in 3 of 1,000 closes.
 constexpr int kCloseCopyCount = 3;
+// Until the hang-up arrives, the peer cannot tell it from an outage. A ticket that a relay has renewed expires by then.
+constexpr Duration kHangUpTimeout = 1h;
+// Covers a dial over UDP and then over TLS, at a round trip of 300 ms.
+constexpr Duration kRedialDuration = 4s;
+// The pause between two attempts is a fifth of the outage so far, up to this.
+constexpr Duration kMaxRedialPause = 30s;
 
 }  // namespace
 
@@ -23,6 +29,10 @@ void CallCloser::stop_instance(InstanceEnd end) {
 void CallCloser::close_call(DatagramSink& sink) {
   stop_instance(InstanceEnd::kClosed);
   is_hang_up_ = true;
+  if (context_.dials_for_close) {
+    redial_time_ = close_deadline_;
+    close_deadline_ = close_time_ + kHangUpTimeout;
+  }
   // The process may end at once, so the copies do not wait for the time for which a link defers or paces them.
   for (int copy_index = 0; copy_index < kCloseCopyCount; ++copy_index) {
     send_close_messages(close_time_, sink);
@@ -36,6 +46,8 @@ Instant CallCloser::poll_close(DatagramSink& sink) {
   // No relay accepts a new link of a deleted call.
   if (context_.now >= close_deadline_ || (context_.revocation_time != kNever && !attachments_.has_healthy_relay()))
     return kNever;
+  if (context_.now >= redial_time_) update_redial();
+  if (attachments_.empty() && redial_time_ != kNever) return std::min(redial_time_, close_deadline_);
   if (context_.now >= next_close_time_) {
     // After an outage of the caller, a standby may just answer first. So the primary gets one more interval.
     const std::optional<RelayId> standby = find_confirming_standby();
@@ -49,7 +61,21 @@ Instant CallCloser::poll_close(DatagramSink& sink) {
       send_close_messages(context_.now, sink);
     }
   }
-  return std::min({attachments_.poll(sink), next_close_time_, close_deadline_});
+  return std::min({attachments_.poll(sink), next_close_time_, redial_time_, close_deadline_});
+}
+
+// The primary may have gone too, so the attempts take the relays of the ticket in turn.
+void CallCloser::update_redial() {
+  const bool ends_attempt = redial_count_ > 0 && !attachments_.empty();
+  remove_connections();
+  confirming_relay_.reset();
+  if (ends_attempt) {
+    redial_time_ = context_.now + std::min((context_.now - close_time_) / 5, kMaxRedialPause);
+  } else {
+    redial_time_ = context_.now + kRedialDuration;
+    const std::vector<RelayContact>& relays = context_.ticket.relays;
+    attachments_.dial_for_close(relays[redial_count_++ % relays.size()].id);
+  }
 }
 
 // Returns a standby that has acknowledged the close, if the primary has not and is suspect.
@@ -67,7 +93,8 @@ std::optional<RelayId> CallCloser::find_confirming_standby() const {
 
 void CallCloser::send_close_messages(Instant send_time, DatagramSink& sink) {
   next_close_time_ = context_.now + kReportInterval;
-  if (is_hang_up_ && sender_.can_send()) reports_.send_report(send_time, send_time - close_time_);
+  // A report would make this the peer's current instance, even if it has heard a successor meanwhile.
+  if (is_hang_up_ && redial_count_ == 0 && sender_.can_send()) reports_.send_report(send_time, send_time - close_time_);
   // In one datagram, the Detach would come first.
   attachments_.poll(sink);
   Detach detach{.quality = context_.heartbeat.quality,

@@ -23,6 +23,8 @@ class CallCloser {
   }
 
  private:
+  // Once the relays have ended the sessions, starts and ends the attempts to reach one.
+  void update_redial();
   std::optional<RelayId> find_confirming_standby() const;
   void send_close_messages(Instant send_time, DatagramSink& sink);
 
@@ -40,6 +42,9 @@ class CallCloser {
   ConnectionList standbys_at_close_;
   std::optional<RelayId> confirming_relay_;
   bool had_confirming_standby_ = false;
+  // When the next attempt of update_redial starts, or the running one ends.
+  Instant redial_time_ = kNever;
+  size_t redial_count_ = 0;
 };
 
 }  // namespace wovenline

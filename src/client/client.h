@@ -67,7 +67,8 @@ class Client {
   void set_max_local_delay(Duration delay);
   // Tells the peer and the relays, with several copies. Only receive_datagram and poll_close may follow.
   void close_call(Instant now, DatagramSink& sink);
-  // Repeats that. Returns the next timeout, or kNever once the primary has confirmed or kCloseTimeout has passed.
+  // Repeats that, and after kCloseTimeout redials at growing intervals. Returns the next timeout, or kNever once a
+  // relay has confirmed or an hour has passed.
   Instant poll_close(Instant now, DatagramSink& sink);
 
   // Relays keep a participant's policer when it reopens the call, so a new instance continues that of the previous one.

@@ -250,6 +250,7 @@ wovenline_statistics CallDriver::close_call() {
 void CallDriver::finish_close(Duration clock_offset) {
   std::unique_lock lock(mutex_);
   const auto read_time = [&] { return read_unslewed_clock() + clock_offset; };
+  const Instant start_time = read_time();
   try {
     while (OpenSslUser::is_available()) {
       // The close stays pending, because the successor may be closed before it reaches a relay.
@@ -261,9 +262,10 @@ void CallDriver::finish_close(Duration clock_offset) {
       const Instant timeout = client_.poll_close(read_time(), sink);
       sockets_.flush_datagrams();
       if (timeout == kNever || has_exit_timed_out()) return;
+      if (read_time() - start_time > kCloseTimeout && !allows_long_close()) return;
       // If a callback has closed the call, process_io needs the lock to return.
       lock.unlock();
-      sockets_.get_poller().wait_for_any_fd(timeout - read_time());
+      sockets_.get_poller().wait_for_any_fd(std::min(timeout - read_time(), kMaxTimeout));
       lock.lock();
       sockets_.receive_datagrams([&](const NetworkPath& source, MutableBytes datagram, Instant /*arrival_time*/) {
         client_.receive_datagram(read_time(), source, datagram);

@@ -16,6 +16,8 @@ namespace {
 
 // A close takes one round trip, so this allows thousands a second.
 constexpr size_t kMaxThreadCount = 256;
+// The closes of long outages leave the other threads to new ones.
+constexpr size_t kMaxLongCloseCount = kMaxThreadCount / 2;
 // Covers a short outage, or a few retransmission timeouts of TCP.
 constexpr Duration kExitTimeout = 2s;
 
@@ -30,6 +32,8 @@ struct ThreadRegistry {
   std::mutex mutex;
   std::list<CloseThread> threads;
   bool is_exiting = false;
+  // Tasks read this without the mutex, which is held while they are joined.
+  std::atomic<size_t> running_count = 0;
 };
 
 // Never freed, because static objects may close calls.
@@ -58,6 +62,8 @@ void initialize_registry() {
 
 bool has_exit_timed_out() { return read_unslewed_clock() >= exit_deadline.load(); }
 
+bool allows_long_close() { return exit_deadline.load() == kNever && registry->running_count <= kMaxLongCloseCount; }
+
 void start_close_thread(std::function<void()> task) {
   static std::once_flag initialization;
   std::call_once(initialization, initialize_registry);
@@ -74,7 +80,9 @@ void start_close_thread(std::function<void()> task) {
   if (registry->threads.size() == kMaxThreadCount) return;
   std::list<CloseThread> added(1);
   added.front().thread = start_background_thread([task = std::move(task), &entry = added.front()]() mutable {
+    ++registry->running_count;
     std::exchange(task, {})();
+    --registry->running_count;
     entry.is_done = true;
   });
   registry->threads.splice(registry->threads.end(), added);

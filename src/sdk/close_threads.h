@@ -12,4 +12,7 @@ void start_close_thread(std::function<void()> task);
 // Whether the tasks have delayed the exit for too long, and must return.
 bool has_exit_timed_out();
 
+// Whether a task may continue after kCloseTimeout: the process is not exiting, and threads are left for new tasks.
+bool allows_long_close();
+
 }  // namespace wovenline

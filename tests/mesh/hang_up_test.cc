@@ -216,13 +216,12 @@ TEST_F(HangUpTest, DoesNotEndAReopenedCallIfItArrivesLateButFirst) {
   EXPECT_EQ(mesh.measure_delivery(reopened, peer, 1s)[0], 1);
 }
 
-TEST_F(HangUpTest, IsExpectedToBeLostIfTheCallerIsOfflineUntilItsSessionEnds) {
+TEST_F(HangUpTest, SurvivesAnOutageThatEndsTheSession) {
   mesh.filter = [](const MemoryMesh::Datagram&) { return false; };
   mesh.begin_close(caller);
   mesh.block_address(caller.address, 12s);
   mesh.run_for(10s);
-  report_expected_failure(peer.client->get_status_reason() != StatusReason::kCallEnded,
-                          "a hang-up is lost if the closing caller is offline for over 10 s");
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
 }
 
 TEST_F(HangUpTest, IsRevokedByARejoinThatTheOfflinePeerHasMissed) {
@@ -367,6 +366,116 @@ TEST_F(HangUpAtStandbyTest, RecordsNoSessionIfThePrimaryConfirms) {
   ASSERT_EQ(records.size(), 1);
   EXPECT_FALSE(records[0].has_session());
   EXPECT_EQ(records[0].counts, mesh.get_relay(1).build_load_report().ended_calls.at(0).counts);
+}
+
+// The caller closes the call in an outage that outlasts its sessions.
+class HangUpAfterLongOutageTest : public testing::Test {
+ protected:
+  HangUpAfterLongOutageTest() {
+    mesh.run_for(8s);
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+      const bool is_callers = datagram.source == caller.address || datagram.destination == caller.address;
+      if (is_callers && (is_offline || (is_udp_blocked && datagram.transport == Transport::kUdp))) return false;
+      return !is_primary_down ||
+             (datagram.source != mesh.get_address(1) && datagram.destination != mesh.get_address(1));
+    };
+    delivered_count = caller.client->get_statistics().delivered_packets[0];
+    mesh.begin_close(caller);
+  }
+
+  void end_outage(Duration recovery_time) {
+    is_offline = false;
+    mesh.run_for(recovery_time);
+    EXPECT_EQ(caller.client, nullptr);
+  }
+
+  MemoryMesh mesh{{{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}}};
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}), {.has_tls = true});
+  MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
+  bool is_offline = true;
+  bool is_udp_blocked = false;
+  bool is_primary_down = false;
+  uint64_t delivered_count = 0;
+};
+
+TEST_F(HangUpAfterLongOutageTest, EndsTheCallAndWithdrawsTheEstimatedLoss) {
+  mesh.run_for(3min);
+  end_outage(40s);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+  const ClientStatistics statistics = peer.client->get_statistics();
+  EXPECT_NEAR(statistics.expected_packets[0], caller.offered_counts[0], 10);
+  EXPECT_EQ(statistics.estimated_packets[0], 0);
+  EXPECT_LT(statistics.longest_audio_gap, 500ms);
+}
+
+TEST_F(HangUpAfterLongOutageTest, RecordsTheFinalCountsAndNoFurtherSession) {
+  mesh.run_for(20s);
+  end_outage(10s);
+  std::vector<CallQuality> records;
+  for (const RelayId relay : {1, 3})
+    std::ranges::copy(mesh.get_relay(relay).build_load_report().ended_calls, std::back_inserter(records));
+  EXPECT_EQ(std::ranges::count_if(records, &CallQuality::has_session), 1);
+  const auto final_record = std::ranges::find(records, true, [](const auto& entry) { return entry.counts.is_final; });
+  ASSERT_NE(final_record, records.end());
+  EXPECT_EQ(final_record->counts.on_time_packets[0], delivered_count);
+  EXPECT_EQ(final_record->counts.failover_count, 0);
+}
+
+TEST_F(HangUpAfterLongOutageTest, UsesTlsAndAnotherRelay) {
+  is_primary_down = is_udp_blocked = true;
+  mesh.run_for(15s);
+  end_outage(25s);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+TEST_F(HangUpAfterLongOutageTest, DoesNotEndTheCallOfASuccessorThatIsOffline) {
+  mesh.run_for(12s);
+  MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  mesh.run_for(3s);
+  successor.client.reset();
+  mesh.run_for(15s);
+  is_offline = false;
+  for (int step = 0; step < 1500; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_EQ(peer.client->get_status_reason(), StatusReason::kPeerSilent) << step;
+  }
+  EXPECT_EQ(caller.client, nullptr);
+}
+
+TEST_F(HangUpAfterLongOutageTest, DoesNotDisturbARunningSuccessor) {
+  mesh.run_for(12s);
+  const MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  mesh.run_for(8s);
+  is_offline = false;
+  EXPECT_EQ(mesh.measure_delivery(peer, successor, 10s)[0], 1);
+  EXPECT_EQ(peer.client->get_status(), CallStatus::kConnected);
+  EXPECT_EQ(successor.client->get_status(), CallStatus::kConnected);
+  EXPECT_EQ(caller.client, nullptr);
+}
+
+TEST_F(HangUpAfterLongOutageTest, StopsIfTheCallIsDeleted) {
+  for (const RelayId relay : {1, 2, 3}) mesh.get_relay(relay).apply_control_update({.revoked_calls = {5}});
+  mesh.run_for(15s);
+  end_outage(10s);
+}
+
+TEST_F(HangUpAfterLongOutageTest, BacksOffAndStopsAtItsTimeout) {
+  // Only the closing caller runs, with a sink that counts its datagrams.
+  class CountingSink final : public DatagramSink {
+   public:
+    MutableBytes begin_datagram() override { return buffer; }
+    void commit_datagram(const NetworkPath& /*path*/, size_t /*size*/) override { ++datagram_count; }
+
+    std::array<uint8_t, kMaxDatagramSize> buffer{};
+    int datagram_count = 0;
+  } sink;
+  Instant now = mesh.get_time();
+  for (Instant timeout = now; timeout != kNever; timeout = caller.client->poll_close(now, sink)) {
+    now = std::max(timeout, now + 1ms);
+    ASSERT_LE(now - mesh.get_time(), 61min);
+  }
+  EXPECT_GE(now - mesh.get_time(), 59min);
+  EXPECT_LT(sink.datagram_count, 2 * (1h / 1s));
 }
 
 }  // namespace

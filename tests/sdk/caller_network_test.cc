@@ -242,6 +242,19 @@ TEST_F(MiddleboxTest, ClosingRemovesTheFdFromTheApplicationsEpollAndTellsThePeer
   }
 }
 
+TEST_F(MiddleboxTest, HangUpOverTlsSurvivesAnOutageThatEndsTheSession) {
+  middlebox.max_datagram_size = 0;
+  RecordingCaller caller(tickets[0]);
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  middlebox.drops_tcp = true;
+  ASSERT_TRUE(wait_until([&] { return middlebox.is_dropping_tcp.load(); }));
+  caller.call.close_call();
+  std::this_thread::sleep_for(15s);
+  ASSERT_NE(peer.call.get_state().reason, WOVENLINE_REASON_CALL_ENDED);
+  middlebox.drops_tcp = false;
+  EXPECT_TRUE(wait_until([&] { return peer.call.get_state().reason == WOVENLINE_REASON_CALL_ENDED; }, 60s));
+}
+
 TEST_F(MiddleboxTest, HangUpIsWithheldWhileTheCallIsOpenAgain) {
   const auto is_call_ended = [&] { return peer.call.get_state().reason == WOVENLINE_REASON_CALL_ENDED; };
   Call caller({.ticket = encode_ticket(tickets[0]), .disable_tls = true});

@@ -209,7 +209,15 @@ void AttachmentSet::send_to_all(const UplinkMessage& message) {
 
 void AttachmentSet::remove_all() {
   selected_ = receiving_ = nullptr;
+  for (const AccessPath* path : list_paths()) {
+    if (path->port_index != 0) context_.config.close_udp_port(path->carrier.network_id, path->port_index);
+  }
   connections_.clear();
+}
+
+void AttachmentSet::dial_for_close(RelayId relay) {
+  dialler_.dial_relay(relay, networks_);
+  if (!connections_.empty()) assign_roles(connections_.front()->get_path().id, {}, {});
 }
 
 RelayConnection* AttachmentSet::find_connection(PathId id) const {

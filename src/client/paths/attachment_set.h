@@ -31,6 +31,8 @@ class AttachmentSet {
   void send_to_all(const UplinkMessage& message);
   void add_candidates(const std::vector<RelayContact>& contacts) { dialler_.add_contacts(contacts); }
   void remove_all();
+  // Dials relay in an empty set, for a call that is closed.
+  void dial_for_close(RelayId relay);
 
   bool empty() const { return connections_.empty(); }
   // Null only if the set is empty.

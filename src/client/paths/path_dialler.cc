@@ -93,6 +93,13 @@ void PathDialler::redial_selected(const RelayConnection& selected, std::list<Loc
   for (LocalNetwork& network : networks) require_relay(*find_relay(selected.get_path().relay), network);
 }
 
+void PathDialler::dial_relay(RelayId relay, std::list<LocalNetwork>& networks) {
+  demand_ = {};
+  if (const RelayRow* row = find_relay(relay)) {
+    for (LocalNetwork& network : networks) require_relay(*row, network);
+  }
+}
+
 bool PathDialler::covers_relay(const RelayConnection& connection) const {
   const AccessPath& path = connection.get_path();
   if (path.is_valid()) {

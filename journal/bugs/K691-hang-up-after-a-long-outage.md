@@ -1,0 +1,25 @@
+# K691: a hang-up was lost after 10 s offline
+
+The close was repeated only as long as relays keep a silent session. After a longer outage, the peer had `peer_silent` until it gave up, and counted all that time as lost audio. The closing caller's final counts
+reached no record. [K114](K114-hang-up-sent-once.md) had rejected a longer timeout because it only moves the bound and holds the close threads. But the closing process knows the answer for as long as it runs.
+
+| Option | Result |
+|---|---|
+| Repeat on the old links for longer | Not built again. It dials only the primary, which may have gone too, and sends without a pause. |
+| Run the failover of a live call | Not built. It keeps a radio awake for the whole outage. |
+| **After 10 s, drop all links, and dial the ticket's relays in turn for 4 s each** | The pause between attempts is a fifth of the outage so far, and at most 30 s. An hour offline takes under 2 datagrams a second (simulated). |
+
+It ends with a confirmation, with the rejection of a deleted call, or after an hour, when a renewed ticket has expired. A close that is older than 10 s gives up its thread if over 128 of the 256 are in use,
+or if the process exits. So it takes no thread from a new close, and delays an exit by at most a second.
+
+Such a late close sends no report, only the `Detach`, which the relay publishes at the rendezvous relays. By reading, a report would make the old instance the peer's current one if a successor on another device had been silent
+for 300 ms. A published close is ordered against the instances that the peer has heard.
+
+Tests: `HangUpAfterLongOutageTest` (four of its seven failed before; the others guard successors and deleted calls), `HangUpTest.SurvivesAnOutageThatEndsTheSession`, which was an expected failure, and on real sockets
+`MiddleboxTest.HangUpOverTlsSurvivesAnOutageThatEndsTheSession`.
+
+## What remains
+
+- While the caller is offline, no other node has received anything that depends on the close. A process that exits in that time takes the only copy with it, since the SDK writes no files. `peer_silent` is true in both cases.
+- The peer learns of the close up to 30 s after the outage, and more if relays of the ticket are down.
+- A peer that has restarted, and has heard no instance yet, accepts the late close even if a successor is offline at that moment. That successor's return withdraws it.
