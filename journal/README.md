@@ -82,6 +82,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [One order of a participant's instances (K247, K252 to K254)](instance-order.md)
 - [Reception counters and true records (K241, K256 to K258)](reception-counters.md)
 - [What callers and operators are told](call-status.md)
+- [Statuses that no node can know](undecidable-statuses.md)
 - [The SDK's platform layer](platform-layer.md)
 - [Measuring the nearest region](region-measurement.md)
 - [Wake-ups of a muted call](idle-calls.md)

@@ -193,11 +193,17 @@ int64_t ReceptionMonitor::get_window_index(Instant time) const {
   return (time - start_time_ - kSetUpTime) / kLossWindowDuration;
 }
 
+void ReceptionMonitor::record_blocked_time(Instant start_time, Instant now) {
+  first_blocked_time_ = std::min(first_blocked_time_, start_time);
+  blocked_time_ += now - start_time;
+}
+
 void ReceptionMonitor::set_call_ended(Instant end_time, bool has_ended) {
   if (!has_ended) end_time_ = kNever;
   if (!has_ended || end_time >= end_time_) return;
   end_time_ = std::max(end_time, start_time_);
   withdraw_bad_windows(get_window_index(end_time_));
+  blocked_time_ = std::min(blocked_time_, end_time_ - std::min(first_blocked_time_, end_time_));
 }
 
 void ReceptionMonitor::withdraw_bad_windows(int64_t first_index) {

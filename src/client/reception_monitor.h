@@ -34,9 +34,9 @@ class ReceptionMonitor {
   void record_delivery(Instant now, const MediaPacketInfo& packet);
   // The packet of the last record_delivery has missed its deadline after all.
   void revoke_delivery(const MediaPacketInfo& packet);
-  // The mesh could not carry the call for duration. Before the first contact, only this tells an outage from a peer
-  // that has not joined.
-  void record_blocked_time(Duration duration) { blocked_time_ += duration; }
+  // The mesh could not carry the call from start_time to now. Before the first contact, only this tells an outage from
+  // a peer that has not joined.
+  void record_blocked_time(Instant start_time, Instant now);
   // Nothing is expected while the call has ended. A peer that has closed the call may open it again.
   // What has been estimated since end_time, which can be in the past, is withdrawn.
   void set_call_ended(Instant end_time, bool has_ended);
@@ -91,6 +91,7 @@ class ReceptionMonitor {
   ReceptionCounts settled_counts_;
   std::array<PeerRateMeter, kLayerCount> rates_;
   Duration blocked_time_{};
+  Instant first_blocked_time_ = kNever;
   AudioGapMeter gaps_;
   DecoderModel decoder_;
 

@@ -21,8 +21,8 @@ bool is_mesh_fault(StatusReason reason) {
 
 bool StatusMonitor::update_status(Instant now, const AccessView& access, std::optional<StatusReason> end_reason,
                                   Instant end_time) {
+  if (is_mesh_fault(get_reason())) monitor_.record_blocked_time(update_time_, now);
   monitor_.set_call_ended(std::min(now, end_time), end_reason.has_value());
-  if (is_mesh_fault(get_reason())) monitor_.record_blocked_time(now - update_time_);
   update_time_ = now;
   update_reception(now);
   monitor_.judge_windows(now);

@@ -232,7 +232,7 @@ TEST_F(AbandonedCallTest, DrainedRelayDoesNotHoldIt) {
   run_for(1s);
   mesh_.set_running(2, false);
   run_for(kReleaseTime);
-  report_expected_failure(has_call("one"), "a drained relay holds an abandoned call until it is removed");
+  report_expected_failure(has_call("one"), "a drained relay holds an abandoned call until it expires or is removed");
 }
 
 TEST_F(AbandonedCallTest, DrainedRelayHoldsItButNoLaterCall) {

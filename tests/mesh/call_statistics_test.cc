@@ -250,6 +250,24 @@ TEST(RingingTest, LossOfTheAbsentPeersRegionIsExpectedToCountAsAnOutage) {
                           "a ringing call has no_route while the callee's home relays are down");
 }
 
+// The caller's side gets the same datagrams as in the test above, and here the outage is real.
+TEST(RingingTest, PeerThatSendsInAnUnreachableRegionIsAnOutage) {
+  MemoryMesh mesh({{}, {.self = {.region = "b"}}, {.self = {.region = "c"}}});
+  const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2, 3}));
+  const MemoryMesh::Caller& callee = mesh.add_caller(mesh.issue_ticket(5, 1, {2, 3}, {1}));
+  const auto is_cut_off = [&](const SocketAddress& address) {
+    return address == mesh.get_address(2) || address == callee.address;
+  };
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return is_cut_off(datagram.source) == is_cut_off(datagram.destination);
+  };
+  mesh.run_for(12s);
+  EXPECT_EQ(caller.client->get_status_reason(), StatusReason::kNoRoute);
+  const ClientStatistics statistics = caller.client->get_statistics();
+  EXPECT_NEAR(statistics.expected_packets[0], callee.offered_counts[0], 100);
+  EXPECT_EQ(statistics.estimated_packets[0], statistics.expected_packets[0]);
+}
+
 TEST(FailoverCountTest, ExcludesAFirstRelayThatWasNeverReached) {
   MemoryMesh mesh({{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}});
   const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));

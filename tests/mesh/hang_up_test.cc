@@ -201,6 +201,44 @@ TEST_F(HangUpTest, IsExpectedToBeHiddenFromARestartedPeerAfterTheRegionFails) {
                           "a restarted peer gets no call_ended if the closing caller's region has failed");
 }
 
+// The restarted peer's side gets the same datagrams as in the test above, so it must not report call_ended in either.
+TEST_F(HangUpTest, DoesNotEndACallThatIsOpenedAgainInAnUnreachableRegion) {
+  mesh.begin_close(caller);
+  mesh.run_for(1s);
+  peer.client.reset();
+  mesh.block_address(mesh.get_address(1), 2s);
+  const MemoryMesh::Caller& reopened = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  const auto is_cut_off = [&](const SocketAddress& address) {
+    return address == mesh.get_address(1) || address == reopened.address;
+  };
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return is_cut_off(datagram.source) == is_cut_off(datagram.destination);
+  };
+  for (int step = 0; step < 2000; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_NE(restarted.client->get_status_reason(), StatusReason::kCallEnded) << step;
+  }
+  EXPECT_EQ(restarted.client->get_status_reason(), StatusReason::kNoRoute);
+  mesh.filter = [](const MemoryMesh::Datagram&) { return true; };
+  mesh.run_for(8s);
+  EXPECT_EQ(mesh.measure_delivery(reopened, restarted, 1s)[0], 1);
+}
+
+TEST_F(HangUpTest, ReachesARestartedPeerWhenTheFailedRegionReturns) {
+  mesh.begin_close(caller);
+  mesh.run_for(1s);
+  peer.client.reset();
+  mesh.block_address(mesh.get_address(1), 2s);
+  const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  mesh.block_address(mesh.get_address(1), 20s);
+  mesh.run_for(8s);
+  EXPECT_EQ(restarted.client->get_status_reason(), StatusReason::kCallEnded);
+  const ClientStatistics statistics = restarted.client->get_statistics();
+  EXPECT_EQ(statistics.expected_packets[0], 0);
+  EXPECT_EQ(statistics.longest_audio_gap, 0s);
+}
+
 // As when TCP retransmits the close of an exited process after an outage.
 TEST_F(HangUpTest, DoesNotEndAReopenedCallIfItArrivesLateButFirst) {
   const Instant outage_end_time = mesh.get_time() + 1s;
