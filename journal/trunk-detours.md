@@ -134,3 +134,10 @@ Both are in the product. They reduce audio's redundancy on most bottlenecks that
 | `cable_cut`, the same | | 0.52; 88.9 | 0.71; 89.1 |
 
 The latency is that of the queue which the video now fills. One seed makes the difference in `cable_cut`'s bad windows, 1.6 against 2.1%.
+
+## A capacity that was held on weak evidence
+
+A backoff whose load fits the capacity confirms it at a lower evidence, because holding it "sheds nothing". That was false: to discount an overflow's loss, the rule accepted a cost of up to
+the capacity times the repair factor, which is 1.16 at 12% of loss, while video is shed from 0.91. On seed 141 of `SingleCallOnALossyTrunkMissesAlmostNoVideo`, a run of random losses
+reached an evidence of 2.3, and an uncapped trunk shed 64 video packets. The other 199 seeds missed none.
+The cost now counts the random loss of the bottleneck's fit, which excludes overflow, and must be below 85% of the capacity. That seed then misses none.

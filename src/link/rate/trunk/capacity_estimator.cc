@@ -208,9 +208,10 @@ CapacityEstimator::Phase CapacityEstimator::choose_phase(Instant now, const Lane
 }
 
 // Load that has fallen below the capacity cannot complete the test. Holding that capacity sheds nothing, and keeps the
-// copies for the past loss from overflowing it again.
+// copies for the past loss from overflowing it again. The media's cost counts only the loss that is no overflow.
 double CapacityEstimator::get_required_evidence(Instant now) const {
-  const bool fits_capacity = needs_.media_cost < capacity_ * get_repair_cost_factor(path_loss_);
+  const double cost_ratio = get_repair_cost_factor(get_fit().random_loss) / get_repair_cost_factor(path_loss_);
+  const bool fits_capacity = needs_.media_cost * cost_ratio < capacity_ * kMaxFittingShare;
   return fits_capacity || now - lossy_path_time_ < kRepeatedTestTime ? kBackoffEvidence : kConfirmingEvidence;
 }
 
