@@ -1,8 +1,22 @@
-# K670, open: `status` names wall clocks that have been corrected
+# K670: `status` named wall clocks that had been corrected
 
-In `tests/independent/run.py wrong_clocks`, both regions reboot with unsynchronized clocks that are 120 ms off in opposite directions. Later all four clocks step to the true time.
-About 55 s after that, every control node still reports all four as contradicted (real, 0692f96f). No packet is late, and all audio and video are on time by then.
+**Problem.** In `tests/independent/run.py wrong_clocks`, both regions reboot with unsynchronized clocks that are 120 ms off in opposite directions. Later all four clocks step to the true time.
+About 55 s after that, every control node still reported all four as contradicted (real, 0692f96f). No packet was late.
 
-The probable cause comes from reading, and was not traced. `WallClockClaim::add_report` calls a report contradicted while its claim is wider than it, and `cover_steps` keeps the time before a step
-in the claim for an hour. That caution is right for the credit, but the status sends an operator to a clock that needs no repair. A fix would give a covered step a condition of its own.
-The check is unchanged, so the scenario fails `node_health`.
+**Wrong guess.** Reading suggested the covered step. A line for each exchange of a real run showed that no trunk had one.
+
+**Cause.** The relays rebooted while the delays were 407/31 ms, which became the baseline. The route then returned to 31/31 ms. A baseline with another round trip
+withholds the credit, and the status counted that as a contradiction. A round trip depends on no wall clock, so it contradicts none.
+
+**Fix.** The credit is unchanged. The status has a new condition, `unconfirmed`, which is a problem only beside degraded callers.
+
+| When a changed round trip counts as a contradiction | Verdict |
+|---|---|
+| Always | K670 |
+| Never | Not built. A false clock that causality does not detect would go unreported after any route change, as in the scenario `false_clock_bound`. |
+| **Unless one delay, or the difference between the two, is unchanged by the wall clocks** | Chosen. A true clock is still named if both delays change by unequal amounts. |
+
+The new tests found a second false status. When three relays of one region stepped or rebooted, only the single true relay of the other region had a majority of
+contradicted trunks. A trunk now abstains from the status if its neighbour's step or reboot accounts for its result.
+
+**Left.** An error above the trunks' delays enters the vote of the kernels, and a majority of false ones then names the true one.

@@ -24,6 +24,10 @@ bool needs_reply(Instant now, const LinkClock& clock) {
   return clock.get_bounds().needs_confirmation() || !clock.get_offset(now).is_valid_at(now + kExpiryMargin);
 }
 
+bool has_unexplained_contradiction(const WallClockClaim& claim) {
+  return claim.is_report_contradicted() && !claim.is_explained_by_route_change();
+}
+
 // Returns report with only the steps since known_step, and updates known_step.
 WallClockReport extract_new_steps(WallClockReport report, OffsetInterval& known_step) {
   const OffsetInterval sum{report.min_step, report.max_step};
@@ -84,7 +88,7 @@ void RelayClocks::update_snapshot(Instant now) {
   if (dispute_ != previous_dispute) {
     for (auto& [neighbour, trunk] : trunks_) trunk.probe_time = kDistantPast;
   }
-  snapshot_.condition = find_condition(now);
+  snapshot_.condition = find_condition(now, vote);
 }
 
 // A silent trunk keeps its results, because the loss of a neighbour does not correct a clock.
@@ -107,6 +111,7 @@ TrunkEvidence RelayClocks::collect_evidence(Instant now, const Trunk& trunk) con
       evidence.baseline = kConsistent;
     } else if (has_other_time || (!covers_neighbour && (!claim.get_offset(now) || claim.is_report_contradicted()))) {
       evidence.baseline = kContradictory;
+      evidence.indicates_false_clock = has_other_time || has_unexplained_contradiction(claim);
     }
   }
   if (claim.has_history(now)) evidence.history = claim.has_local_standstill(now) ? kContradictory : kConsistent;
@@ -118,22 +123,33 @@ TrunkEvidence RelayClocks::collect_evidence(Instant now, const Trunk& trunk) con
   return evidence;
 }
 
-ClockCondition RelayClocks::find_condition(Instant now) const {
+// Whether the neighbour's step or reboot accounts for the result of trunk, so that it does not test the local clock.
+bool RelayClocks::is_neighbour_suspect(const Trunk& trunk) const {
+  const OffsetInterval local_step{snapshot_.reading.report.min_step, snapshot_.reading.report.max_step};
+  if (!local_step.contains(0us)) return trunk.announced_step.overlaps(local_step);
+  return !trunk.announced_step.contains(0us) ||
+         (trunk.baseline_origin == BaselineOrigin::kRemoteReboot && trunk.remote_dispute == ReportDispute::kSinceBoot);
+}
+
+ClockCondition RelayClocks::find_condition(Instant now, const ReportVote& vote) const {
   size_t trunk_count = 0;
   size_t wrong_rate_count = 0;
+  size_t voter_count = 0;
   size_t contradiction_count = 0;
   for (const auto& [neighbour, trunk] : trunks_) {
     if (now - trunk.receive_time >= kProbeLifetime) continue;
     ++trunk_count;
     wrong_rate_count += trunk.clock.has_rate_error();
-    contradiction_count += trunk.clock.get_claim().is_report_contradicted();
+    if (is_neighbour_suspect(trunk)) continue;
+    ++voter_count;
+    contradiction_count += has_unexplained_contradiction(trunk.clock.get_claim());
   }
   if (2 * wrong_rate_count > trunk_count) return ClockCondition::kWrongRate;
   if (!config_.trusts_wall_clock) return ClockCondition::kHealthy;
-  if (host_.is_kernel_contradicted() || dispute_ > ReportDispute::kAwaitingNeighbours ||
-      2 * contradiction_count > trunk_count)
+  if (host_.is_kernel_contradicted() || vote.indicates_false_clock() || 2 * contradiction_count > voter_count)
     return ClockCondition::kContradicted;
-  return snapshot_.is_precise() ? ClockCondition::kHealthy : ClockCondition::kImprecise;
+  if (!snapshot_.is_precise()) return ClockCondition::kImprecise;
+  return dispute_ > ReportDispute::kAwaitingNeighbours ? ClockCondition::kUnconfirmed : ClockCondition::kHealthy;
 }
 
 HostClockSnapshot RelayClocks::get_snapshot() const {

@@ -87,7 +87,8 @@ class RelayClocks {
   ClockProbe create_probe(Instant now, Trunk& trunk);
   void update_snapshot(Instant now);
   TrunkEvidence collect_evidence(Instant now, const Trunk& trunk) const;
-  ClockCondition find_condition(Instant now) const;
+  bool is_neighbour_suspect(const Trunk& trunk) const;
+  ClockCondition find_condition(Instant now, const ReportVote& vote) const;
 
   const RelayClocksConfig config_;
   std::atomic<Instant> ready_time_;

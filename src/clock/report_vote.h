@@ -12,6 +12,8 @@ struct TrunkEvidence {
   Result baseline = Result::kUnknown;
   // From the delays since the trunk's first report. They show a standstill.
   Result history = Result::kUnknown;
+  // baseline is kContradictory for a reason other than a change of the route or a lack of stable exchanges.
+  bool indicates_false_clock = false;
   // The neighbour is a source of the report, and has a dispute or a step of which the local relay has no record.
   bool has_disputed_source = false;
 };
@@ -23,6 +25,8 @@ class ReportVote {
   void add_evidence(const TrunkEvidence& evidence) {
     const bool is_baseline_invalid = evidence.has_disputed_source && evidence.baseline != Result::kUnknown;
     baselines_.add_result(is_baseline_invalid ? Result::kContradictory : evidence.baseline);
+    if (evidence.baseline == Result::kConsistent || evidence.indicates_false_clock)
+      conclusive_baselines_.add_result(evidence.baseline);
     histories_.add_result(evidence.history);
     sources_.add_result(evidence.has_disputed_source ? Result::kContradictory : evidence.history);
   }
@@ -32,6 +36,8 @@ class ReportVote {
     if (histories_.is_disputed()) return ReportDispute::kSinceStandstill;
     return sources_.is_disputed() ? ReportDispute::kInherited : ReportDispute::kNone;
   }
+  // Whether the local clock is the probable cause of the dispute. This decides the status, and not the credit.
+  bool indicates_false_clock() const { return conclusive_baselines_.is_disputed() || histories_.is_disputed(); }
 
  private:
   using Result = TrunkEvidence::Result;
@@ -48,6 +54,7 @@ class ReportVote {
   };
 
   VoteCount baselines_;
+  VoteCount conclusive_baselines_;
   VoteCount histories_;
   VoteCount sources_;
 };

@@ -17,6 +17,15 @@ bool is_same_route(Duration earlier_round_trip_time, Duration round_trip_time) {
          4 * kDelayTolerance + earlier_round_trip_time / 10;
 }
 
+// Whether, at the reported offset, one of the two delays or their difference equals that of baseline.
+bool matches_route_change(const LinkDelays& baseline, const OffsetInterval& reported, const OffsetInterval& measured) {
+  const Duration incoming_offset = measured.min + baseline.incoming;
+  const Duration outgoing_offset = measured.max - baseline.outgoing;
+  const OffsetInterval tolerated = reported.widen_by(baseline.excess_error + kDelayTolerance);
+  return reported.overlaps(measured) && (tolerated.contains(incoming_offset) || tolerated.contains(outgoing_offset) ||
+                                         tolerated.contains(incoming_offset + (outgoing_offset - incoming_offset) / 2));
+}
+
 }  // namespace
 
 // A standstill stops the wall clock too, so the reports do not show it. It moves the samples and keeps their width.
@@ -62,6 +71,7 @@ void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, c
       baseline_ ? cover_baseline(baseline_->delays, offset, measured) : cover_steps(now, offset, measured);
   is_report_contradicted_ =
       !claim || !claim->overlaps(offset) || claim->get_width() > offset.get_width() + 2 * kDelayTolerance;
+  is_explained_by_route_change_ = baseline_ && matches_route_change(baseline_->delays, offset, measured);
   if (claim && (!accepted_ || !has_history(now) || !accepted_->supersedes(*claim, now))) accepted_ = {*claim, now};
 }
 

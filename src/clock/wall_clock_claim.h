@@ -32,6 +32,9 @@ class WallClockClaim {
   const std::optional<RelativeInterval>& get_last_report() const { return last_report_; }
   // Whether a measurement disagreed with the last report by more than jitter explains.
   bool is_report_contradicted() const { return is_report_contradicted_; }
+  // Whether that measurement is the baseline, and the last report is true if the route has changed since in one
+  // direction, or equally in both. A false report can have the same timestamps, so it still gets no credit.
+  bool is_explained_by_route_change() const { return is_explained_by_route_change_; }
   // Whether the first report is older than kInitialReportTime, so that a later fault of a clock shows as a change.
   bool has_history(Instant now) const { return last_report_ && now - first_report_time_ >= kInitialReportTime; }
   bool has_local_standstill(Instant now) const { return has_standstill_ && steps_.get_sum(now).min < 0us; }
@@ -46,7 +49,8 @@ class WallClockClaim {
 
   auto tie_fields() {
     return std::tuple(field<1>(last_report_), field<2>(accepted_), field<3>(steps_), field<4>(baseline_),
-                      field<5>(has_standstill_), field<6>(is_report_contradicted_));
+                      field<5>(has_standstill_), field<6>(is_report_contradicted_),
+                      field<7>(is_explained_by_route_change_));
   }
 
  private:
@@ -67,6 +71,7 @@ class WallClockClaim {
   // steps_ includes a standstill, which a change of the route can imitate.
   bool has_standstill_ = false;
   bool is_report_contradicted_ = false;
+  bool is_explained_by_route_change_ = false;
 };
 
 }  // namespace wovenline

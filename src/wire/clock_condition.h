@@ -14,8 +14,11 @@ enum class ClockCondition : uint8_t {
   kContradicted,
   // Its monotonic clock runs faster or slower than those of most neighbours.
   kWrongRate,
+  // Nothing contradicts its wall clock, but trunks give it no credit: their routes changed during its reboot, or a
+  // sibling with the same time is disputed.
+  kUnconfirmed,
 };
 
-inline constexpr std::array kClockConditionNames{"healthy", "imprecise", "contradicted", "wrong_rate"};
+inline constexpr std::array kClockConditionNames{"healthy", "imprecise", "contradicted", "wrong_rate", "unconfirmed"};
 
 }  // namespace wovenline

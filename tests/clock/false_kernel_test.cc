@@ -141,6 +141,59 @@ TEST_P(RouteChangeTest, RebootDuringRouteChangeKeepsTrueTime) {
   EXPECT_LE(run_calls(60s), kHealthyCostMs);
 }
 
+// K670
+TEST_F(FalseKernelTest, ClocksThatAreCorrectedAfterARouteChangeAreNotReportedAsContradicted) {
+  add_two_regions(2, 2);
+  set_region_delays(330ms, 30ms);
+  run_calls(10s);
+  reboot_with_error({2, 3}, -120ms);
+  run_calls(5s);
+  EXPECT_EQ(get_condition(2), ClockCondition::kContradicted);
+  reboot_with_error({0, 1}, 120ms);
+  run_calls(5s);
+  set_region_delays(30ms, 30ms);
+  run_calls(5s);
+  for (size_t index = 0; index < hosts.size(); ++index) EXPECT_EQ(get_condition(index), ClockCondition::kContradicted);
+  for (Host& host : hosts) host.wall_error = 0s;
+  run_calls(5s);
+  for (size_t index = 0; index < hosts.size(); ++index) EXPECT_NE(get_condition(index), ClockCondition::kContradicted);
+}
+
+TEST_F(FalseKernelTest, RouteChangeDuringARebootLeavesATrueClockUnconfirmed) {
+  add_two_regions(2, 2);
+  run_calls(10s);
+  for (const auto& [forward, reverse] : {std::pair(200ms, 40ms), std::pair(120ms, 100ms), std::pair(180ms, 100ms)}) {
+    set_region_delays(forward, reverse);
+    reboot_with_error({2, 3}, 0ms);
+    run_calls(5s);
+    EXPECT_EQ(get_condition(0), ClockCondition::kHealthy);
+    EXPECT_EQ(get_condition(2), ClockCondition::kUnconfirmed);
+  }
+  reboot_with_error({2, 3}, 25ms);
+  run_calls(5s);
+  EXPECT_EQ(get_condition(2), ClockCondition::kContradicted);
+}
+
+// The errors are below the trunks' delays, so the vote of the kernels does not detect them.
+TEST_F(FalseKernelTest, OnlyTheRegionThatSteppedOrRebootedIsReported) {
+  add_two_regions(1, 3);
+  const auto expect_second_region_reported = [&] {
+    run_calls(5s);
+    EXPECT_EQ(get_condition(0), ClockCondition::kHealthy);
+    EXPECT_EQ(get_condition(1), ClockCondition::kContradicted);
+    for (Host& host : hosts) host.wall_error = 0s;
+    run_calls(5s);
+    EXPECT_EQ(get_condition(1), ClockCondition::kHealthy);
+  };
+  run_calls(10s);
+  for (const Duration error : {30ms, -30ms}) {
+    for (const size_t index : {1, 2, 3}) hosts[index].wall_error = error;
+    expect_second_region_reported();
+    reboot_with_error({1, 2, 3}, error);
+    expect_second_region_reported();
+  }
+}
+
 TEST_F(FalseKernelTest, BaselineFromBeforeARouteChangeDoesNotConfirmAnErrorOfTheSameSize) {
   add_two_regions(1, 1);
   run_calls(12s);

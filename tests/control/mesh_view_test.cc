@@ -186,6 +186,8 @@ TEST_F(MeshViewTest, FaultyClockIsAProblemAndAnImpreciseOneOnlyBesideDegradedCal
   EXPECT_THAT(list_problems(ClockCondition::kWrongRate, 0), HasSubstr("Relay a-0 has a monotonic clock that"));
   EXPECT_THAT(list_problems(ClockCondition::kImprecise, 1), HasSubstr("Relay a-0 has no precise clock"));
   EXPECT_THAT(list_problems(ClockCondition::kImprecise, 0), testing::Not(HasSubstr("clock")));
+  EXPECT_THAT(list_problems(ClockCondition::kUnconfirmed, 1), HasSubstr("Relay a-0 has a clock that its trunks"));
+  EXPECT_THAT(list_problems(ClockCondition::kUnconfirmed, 0), testing::Not(HasSubstr("clock")));
 }
 
 TEST_F(MeshViewTest, SilentCallersAreAProblem) {

@@ -147,6 +147,10 @@ void add_clock_problem(const json& relay, const std::string& subject, Problems& 
   } else if (condition == "imprecise" && relay.at("degraded_callers") > 0) {
     // A mesh that carries only short calls needs no NTP.
     problems.push_back(subject + " has no precise clock, which long calls need; run chrony with rtcsync.");
+  } else if (condition == "unconfirmed" && relay.at("degraded_callers") > 0) {
+    problems.push_back(subject +
+                       " has a clock that its trunks cannot confirm since a reboot, so new long calls can fail for up "
+                       "to an hour.");
   }
 }
 
