@@ -49,3 +49,19 @@ and 6 to 8% of video0, against 17 to 35%.
 
 Wrong guess: that a threshold above the 15% for which repair is designed would separate the two. Under a true limit the callers' links lose only 5 to 20%, and without
 the threshold of 8% settled audio fell to 53 to 93% in four scenarios. Two bursts of random loss within a minute still confirm a limit, which cost 40% of video1 for the next half minute.
+
+## The limit was often not detected
+
+`CpuShortage.PacketLimitOfAllHostsCostsVideoAndNoAudio` failed when [K591](bugs/K591-differential-search.md) raised the access links' threshold for excess loss.
+A log of each relay's samples showed that it had passed by its seed: on seed 1 this budget never engaged, with or without that change. Each link reduced its own rate, which kept the loss near 10%,
+so only 4 to 6 of 8 callers were lossy, and 85% had to be. A higher threshold let the links' repair drive the loss to 60% first. Without the change, seed 3 failed in the same way.
+Now 60% of the callers suffice. A confirmed limit also restores half a layer per second, not an eighth, while the rate is under 60% of the limit.
+
+| Simulated, seeds 1 to 14: bad audio windows; video0 on time, % | Before | 60% of callers | And larger steps | And K591's threshold |
+|---|---|---|---|---|
+| The test's scenario | 0.9; 81 | 0; 84 | 0; 90 | 1.3; 95 |
+| With windows of 1 s | 50; 94 | 2.5; 99.7 | 2.5; 99.7 | 2.5; 99.7 |
+| 16 calls on four relays at 5,000 packets a second | 14; 40 | 4.1; 31 | 4.4; 33 | 8.5; 41 |
+
+All columns but the first include [the new rules of the access links](access-loss-tests.md), which alone gave 5.6; 75 in the first row. The last column also kept 90% of the earlier `max_rate_`, which
+changed nothing by itself and is not in the product. Counting two lossy seconds within 10 s, in place of two consecutive ones, gave 4.0; 73.

@@ -8,7 +8,9 @@ namespace {
 
 // Fewer links are often lossy together by chance.
 constexpr uint32_t kMinCallerCount = 4;
-constexpr double kMinLossyShare = 0.85;
+// A caller's link sends few datagrams per sample, and reduces its own rate, so its loss is often under the threshold.
+constexpr double kMinLossyCallerShare = 0.6;
+constexpr double kMinLossyTrunkShare = 0.85;
 // Loss does not depend on the rate if it continues at this share of max_rate_, or if the video changes it by less than
 // kMinLossRatio.
 constexpr double kMaxRefutingShare = 0.6;
@@ -17,15 +19,17 @@ constexpr double kMinLossRatio = 1.5;
 constexpr double kRestoreShare = 0.7;
 constexpr double kShedShare = 0.85;
 constexpr int kLimitStep = kRanksPerLayer / 8;
-constexpr int kTrialLimitStep = kRanksPerLayer / 2;
+// The step while the limit is unconfirmed, or the rate is under this share of max_rate_.
+constexpr int kLargeLimitStep = kRanksPerLayer / 2;
+constexpr double kMaxLargeStepShare = 0.6;
 // For how long a limit or its refutation holds. Then max_rate_ grows by kRateGrowth per sample, which tests it again.
 constexpr Duration kEvidenceLifetime = 60s;
 constexpr double kRateGrowth = 1.02;
 // A limit that is this many times the rate of all flows is forgotten.
 constexpr double kMaxHeadroom = 2;
 
-bool are_nearly_all_lossy(const LinkLossCounts& links, uint32_t min_count) {
-  return links.active_count >= min_count && links.lossy_count >= kMinLossyShare * links.active_count;
+bool has_lossy_share(const LinkLossCounts& links, uint32_t min_count, double min_share) {
+  return links.active_count >= min_count && links.lossy_count >= min_share * links.active_count;
 }
 
 double compute_loss_fraction(const HostSample& sample) {
@@ -37,7 +41,8 @@ double compute_loss_fraction(const HostSample& sample) {
 }  // namespace
 
 void PacketRateBudget::record_sample(Instant now, const HostSample& sample) {
-  const bool is_lossy = are_nearly_all_lossy(sample.callers, kMinCallerCount) && are_nearly_all_lossy(sample.trunks, 1);
+  const bool is_lossy = has_lossy_share(sample.callers, kMinCallerCount, kMinLossyCallerShare) &&
+                        has_lossy_share(sample.trunks, 1, kMinLossyTrunkShare);
   // One such sample can be an outage.
   const bool was_lossy = std::exchange(was_lossy_, is_lossy);
   const double loss_fraction = compute_loss_fraction(sample);
@@ -74,12 +79,13 @@ bool PacketRateBudget::is_refuted_by(const HostSample& sample, bool is_lossy) co
 void PacketRateBudget::adjust_limit(Instant now, double receive_rate) {
   if (!is_confirmed_) {
     if (limit_ == kNoPriorityLimit && now - loss_time_ >= kEvidenceLifetime) max_rate_.reset();
-    limit_ = std::min<int>(limit_ + kTrialLimitStep, kNoPriorityLimit);
+    limit_ = std::min<int>(limit_ + kLargeLimitStep, kNoPriorityLimit);
     return;
   }
   if (now - loss_time_ >= kEvidenceLifetime) *max_rate_ *= kRateGrowth;
   const double share = receive_rate / std::max(*max_rate_, 1.0);
-  const int step = share < kRestoreShare ? kLimitStep : share > kShedShare ? -kLimitStep : 0;
+  const int restore_step = share < kMaxLargeStepShare ? kLargeLimitStep : kLimitStep;
+  const int step = share < kRestoreShare ? restore_step : share > kShedShare ? -kLimitStep : 0;
   limit_ = std::clamp<int>(limit_ + step, kAllAudioLimit, kNoPriorityLimit);
   if (limit_ == kNoPriorityLimit && share * kMaxHeadroom < 1) max_rate_.reset();
 }

@@ -50,6 +50,12 @@ TEST_F(PacketRateBudgetTest, IgnoresLossOfOneKindOfLinkAndOneLossySecond) {
   EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
 }
 
+TEST_F(PacketRateBudgetTest, FindsALimitThatSomeCallersDoNotShow) {
+  for (int index = 0; index < 2; ++index, now += kHostLossInterval)
+    budget.record_sample(now, {.receive_rate = 2800, .callers = {8, 5, 1000, 100}, .trunks = {1, 1, 1000, 100}});
+  EXPECT_EQ(budget.get_limit(), kAllAudioLimit);
+}
+
 TEST_F(PacketRateBudgetTest, RestoresVideoIfTheLossDoesNotDependOnTheRate) {
   run_for(2s, kUnlimitedRate, true, true);
   EXPECT_EQ(budget.get_limit(), kAllAudioLimit);
