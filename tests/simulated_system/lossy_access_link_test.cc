@@ -1,4 +1,4 @@
-// Audio calls whose access links begin to lose datagrams. The default path has no time for a retransmission.
+// Calls whose access links lose datagrams.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kSeedCount = 8;
 
+// Of audio calls. The default path has no time for a retransmission.
 double measure_mean_on_time_percent(std::string_view conditions, std::string_view access = "delay_ms = 40",
                                     int trunk_delay_ms = 60) {
   double sum = 0;
@@ -38,6 +39,25 @@ TEST(LossyAccessLink, RiseOfKnownRandomLossLeavesRateForRepair) {
 
 TEST(LossyAccessLink, CopiesOfAudioDoNotOverloadAPolicer) {
   EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.11, queue_ms = 0, loss_percent = 1, jitter_ms = 5"), 90);
+}
+
+// Of one layer of 300 kbit/s on links without a cap, from 10 s on.
+double measure_video_on_time_percent(int seed, int loss_percent) {
+  const std::string text = fmt::format(R"(seed = {0}
+duration_s = 25
+regions = [{{ name = "a" }}, {{ name = "b" }}]
+links = [{{ between = ["a", "b"], delay_ms = 20 }}]
+calls = [{{ name = "main", count = 6, from = "a", to = "b", video_kbit_s = [300], access = {{ loss_percent = {1} }} }}]
+windows = [{{ name = "settled", from_s = 10, until_s = 25 }}]
+)",
+                                       seed, loss_percent);
+  return Simulation(parse_scenario(text, "test.toml"), 1)
+      .finish_run()["windows"]["settled"]["video0"]["on_time_percent"];
+}
+
+// K591. With 12% on every hop it remains, as the known issue video_on_lossy_uncapped_links.
+TEST(LossyAccessLink, RandomLossDoesNotLimitVideo) {
+  for (int seed = 1; seed <= 3; ++seed) EXPECT_GE(measure_video_on_time_percent(seed, 10), 98) << "seed " << seed;
 }
 
 }  // namespace

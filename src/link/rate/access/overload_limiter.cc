@@ -10,11 +10,12 @@ constexpr Duration kMinSampleDuration = 15ms;
 // A sample counts with at most this loss, so that one outage raises no signal.
 constexpr double kMaxSampleLoss = 0.5;
 // A sample is in excess above the random loss times kToleranceFactor, plus kMinTolerance.
-constexpr double kToleranceFactor = 1.2;
+constexpr double kToleranceFactor = 1.4;
 constexpr double kMinTolerance = 0.03;
-// The threshold of the statistic grows with the random loss, as its noise does.
+// The threshold of the statistic grows with the random loss, as its noise does. A test confirms nearly every false
+// signal, since the loss then returns to its mean as it would behind a bottleneck.
 constexpr double kMinThreshold = 2;
-constexpr double kThresholdPerLoss = 6;
+constexpr double kThresholdPerLoss = 60;
 // About four seconds.
 constexpr double kRandomLossSampleCount = 200;
 // Repair is designed for the first, more than the second is seldom random, and repair cannot keep up beyond the third.
