@@ -41,23 +41,41 @@ TEST(LossyAccessLink, CopiesOfAudioDoNotOverloadAPolicer) {
   EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.11, queue_ms = 0, loss_percent = 1, jitter_ms = 5"), 90);
 }
 
-// Of one layer of 300 kbit/s on links without a cap, from 10 s on.
-double measure_video_on_time_percent(int seed, int loss_percent) {
+// Of one layer of 300 kbit/s, from 10 s on.
+double measure_video_on_time_percent(int seed, std::string_view access, int trunk_loss_percent = 0,
+                                     std::string_view events = "") {
   const std::string text = fmt::format(R"(seed = {0}
 duration_s = 25
 regions = [{{ name = "a" }}, {{ name = "b" }}]
-links = [{{ between = ["a", "b"], delay_ms = 20 }}]
-calls = [{{ name = "main", count = 6, from = "a", to = "b", video_kbit_s = [300], access = {{ loss_percent = {1} }} }}]
+links = [{{ between = ["a", "b"], delay_ms = 20, loss_percent = {2} }}]
+events = [{3}]
+calls = [{{ name = "main", count = 6, from = "a", to = "b", video_kbit_s = [300], access = {{ {1} }} }}]
 windows = [{{ name = "settled", from_s = 10, until_s = 25 }}]
 )",
-                                       seed, loss_percent);
+                                       seed, access, trunk_loss_percent, events);
   return Simulation(parse_scenario(text, "test.toml"), 1)
       .finish_run()["windows"]["settled"]["video0"]["on_time_percent"];
 }
 
-// K591. With 12% on every hop it remains, as the known issue video_on_lossy_uncapped_links.
+// K591.
 TEST(LossyAccessLink, RandomLossDoesNotLimitVideo) {
-  for (int seed = 1; seed <= 3; ++seed) EXPECT_GE(measure_video_on_time_percent(seed, 10), 98) << "seed " << seed;
+  for (int seed = 1; seed <= 3; ++seed)
+    EXPECT_GE(measure_video_on_time_percent(seed, "loss_percent = 10"), 98) << "seed " << seed;
+}
+
+// K591.
+TEST(LossyAccessLink, RandomLossOnEveryHopDoesNotLimitVideo) {
+  for (int seed = 1; seed <= 3; ++seed)
+    EXPECT_GE(measure_video_on_time_percent(seed, "loss_percent = 12", /*trunk_loss_percent=*/12), 98)
+        << "seed " << seed;
+}
+
+// K593. The layer fits each of these links, but a frame that is sent at once overflows them.
+TEST(LossyAccessLink, VideoPassesAPolicerOrAQueueShorterThanAFrame) {
+  for (const char* access :
+       {"capacity_mbit_s = 1.5, queue_ms = 0", "capacity_mbit_s = 0.8, queue_ms = 0, delay_ms = 15",
+        "capacity_mbit_s = 2, queue_ms = 5, delay_ms = 15"})
+    EXPECT_GE(measure_video_on_time_percent(1, access), 98) << access;
 }
 
 }  // namespace

@@ -29,6 +29,7 @@ struct AccessDemand {
   // Whether the link carries more video than audio.
   bool has_video() const { return carried_video_rate > audio_rate; }
   DataRate get_protected_audio_rate() const { return essential_rate + reserved_redundancy_rate; }
+  DataRate get_used_rate() const { return get_protected_audio_rate() + carried_video_rate; }
   DataRate get_total_rate() const { return essential_rate + redundancy_rate + video_rate; }
 };
 

@@ -19,6 +19,8 @@ struct AccessMeasurement {
   const DeliveryHistory& history;
   const AccessDemand& demand;
   std::optional<QueuedSpan> span;
+  // From the start of a pulse until its feedback.
+  bool is_probing = false;
 
   // The share of time_constant that has elapsed.
   double get_step(Duration time_constant) const { return to_seconds(elapsed) / to_seconds(time_constant); }

@@ -15,8 +15,9 @@ constexpr double kDefaultLinkRateGain = 5;
 constexpr double kSpreadFrameGain = 2.6;
 // A burst may take this long of the link. It holds two datagrams, whose arrivals then show the link rate.
 constexpr Duration kBurstTime = 15ms;
-// Absorbs a late wake-up.
+// Absorbs a late wake-up. Behind a policer, the burst and one datagram together take at most the second.
 constexpr Duration kShortQueueBurstTime = 2ms;
+constexpr Duration kMaxPolicedBurstTime = 4500us;
 
 // Audio waits for one datagram of video, which takes at most this long. The minimum keeps the headers under a tenth.
 constexpr Duration kMaxDatagramTime = 15ms;
@@ -59,9 +60,12 @@ void pace_at_capacity(const PacingInputs& inputs, DataRate capacity, RateDecisio
           : std::clamp(size, is_policed ? kMinAccessDatagramSize : kMinDatagramSize, kMaxDatagramSize);
   if (is_policed) decision.audio_lead_bytes = 0;
   decision.rate = capacity * kPacingGain;
+  const auto datagram_bytes = static_cast<double>(decision.max_datagram_size);
   decision.burst_bytes = has_short_queue ? capacity.get_bytes_in(kShortQueueBurstTime)
-                                         : std::max(capacity.get_bytes_in(kBurstTime),
-                                                    1.2 * static_cast<double>(decision.max_datagram_size));
+                                         : std::max(capacity.get_bytes_in(kBurstTime), 1.2 * datagram_bytes);
+  if (is_policed)
+    decision.burst_bytes =
+        std::clamp(capacity.get_bytes_in(kMaxPolicedBurstTime) - datagram_bytes, 0.0, decision.burst_bytes);
 }
 
 void spread_large_frames(const PacingInputs& inputs, RateDecision& decision) {

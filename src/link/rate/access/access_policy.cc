@@ -30,6 +30,9 @@ constexpr double kUsedRateWindowGain = 1.2;
 // Each change of the video rate costs a notice, a report and an event of the application.
 constexpr double kVideoRateTolerance = 0.05;
 constexpr DataRate kMinVideoRateChange = DataRate::from_kbit_s(10);
+// After this time on a steady link a smaller change counts, since it can decide whether a layer fits.
+constexpr Duration kVideoRateSettlingTime = 2s;
+constexpr double kSettledVideoRateTolerance = 0.02;
 // A media rate above this multiple of the demand is no limit.
 constexpr double kMaxMediaRateGain = 1.5;
 // The encoder's target falls to zero while the queue grows by the second from the first, and returns at once.
@@ -120,6 +123,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
                            .added_round_trip_time = summary.round_trip.get_minimum() - get_base_round_trip_time(),
                            .random_loss_fraction = controller.get_random_loss_fraction(),
                            .is_standby = is_standby(),
+                           .is_rate_bounded = controller.bounds_rate(),
                            .is_policed = controller.is_policed(now),
                            .expects_stalls = window_.expects_stalls(now),
                            .is_measuring = controller.is_probing() || controller.has_own_queue()},
@@ -222,11 +226,19 @@ void AccessPolicy::update_encoder_rates(Instant now, Duration queue_delay, size_
   audio_payload_rate_ = kAudioRateStep * std::max(std::floor(audio_rate / kAudioRateStep), 1.0);
   if (audio_rate >= audio_demand_) audio_payload_rate_.reset();
   if (!target_rate) return video_payload_rate_.reset();
-  const DataRate payload_rate = std::max(get_video_share(*target_rate), min_rate) * (1 / kVideoHeaderFactor);
-  const DataRate tolerance = payload_rate * kVideoRateTolerance + std::min(kMinVideoRateChange, payload_rate);
-  if (!video_payload_rate_ || payload_rate > *video_payload_rate_ + tolerance ||
-      payload_rate < *video_payload_rate_ - tolerance)
-    video_payload_rate_ = payload_rate;
+  update_video_payload_rate(now, std::max(get_video_share(*target_rate), min_rate) * (1 / kVideoHeaderFactor));
+}
+
+void AccessPolicy::update_video_payload_rate(Instant now, DataRate payload_rate) {
+  const bool is_settled = now - video_rate_change_time_ > kVideoRateSettlingTime && !window_.expects_stalls(now);
+  const DataRate tolerance = is_settled
+                                 ? payload_rate * kSettledVideoRateTolerance
+                                 : payload_rate * kVideoRateTolerance + std::min(kMinVideoRateChange, payload_rate);
+  if (video_payload_rate_ && payload_rate <= *video_payload_rate_ + tolerance &&
+      payload_rate >= *video_payload_rate_ - tolerance)
+    return;
+  video_payload_rate_ = payload_rate;
+  video_rate_change_time_ = now;
 }
 
 RepairPlan AccessPolicy::plan_repair(const RepairRequest& request) {

@@ -56,6 +56,7 @@ class AccessPolicy final : public LinkPolicy {
   DataRate get_window_rate() const;
   DataRate get_video_share(DataRate media_rate) const;
   void update_encoder_rates(Instant now, Duration queue_delay, size_t backlog_bytes);
+  void update_video_payload_rate(Instant now, DataRate payload_rate);
 
   std::shared_ptr<LastMile> last_mile_;
   DeliveryHistory history_;
@@ -68,6 +69,7 @@ class AccessPolicy final : public LinkPolicy {
   DataRate video_demand_;
   std::optional<DataRate> audio_payload_rate_;
   std::optional<DataRate> video_payload_rate_;
+  Instant video_rate_change_time_ = kDistantPast;
   // When the media rate last had room for video.
   Instant video_room_time_ = kDistantPast;
   Instant audio_start_time_;

@@ -37,13 +37,14 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
                                       .elapsed = std::min(now - update_time_, kMaxFeedbackInterval),
                                       .history = history,
                                       .demand = demand,
-                                      .span = history.find_queued_span(min_send_time_, get_random_loss_fraction())};
+                                      .span = history.find_queued_span(min_send_time_, get_random_loss_fraction()),
+                                      .is_probing = prober_.is_active()};
   limiter_.record_feedback(feedback, measurement, queue_);
   if (feedback.deliveries.empty() || feedback.send_time <= min_send_time_) return;
   update_time_ = now;
 
   const bool is_batched_pulse = prober_.is_active() && demand.has_video() && !limiter_.get_limit() &&
-                                history.get_link_rate() > capacity_ * kMinBatchedRatio;
+                                !limiter_.is_policed(now) && history.get_link_rate() > capacity_ * kMinBatchedRatio;
   const DataRate sustained_rate =
       history.get_sustained_rate(get_random_loss_fraction()) * (is_batched_pulse ? kBatchedPulseGain : 1);
   capacity_ = std::max(capacity_, sustained_rate);
@@ -56,7 +57,10 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
     set_measured_capacity(now, may_have_idled ? std::max(*capacity, recent_rate_) : *capacity);
     limiter_.record_capacity(now, *capacity);
   }
-  if (const std::optional<DataRate> limit = limiter_.get_confirmed_limit(); limit && *limit < capacity_) {
+  // A policer needs pacing even if its limit is above every rate so far.
+  const bool starts_pacing = !is_limited_ && !limiter_.is_testing() && limiter_.is_policed(now);
+  if (const std::optional<DataRate> limit = limiter_.get_confirmed_limit();
+      limit && (*limit < capacity_ || starts_pacing)) {
     capacity_ = *limit;
     is_limited_ = true;
   }
@@ -94,7 +98,8 @@ void AccessRateController::update_probing(Instant now, const AccessDemand& deman
       std::max(needed_rate, demand.get_protected_audio_rate() + demand.video_rate * kUnlimitedHeadroom);
   if (is_limited_) goal = std::max(goal, has_cross_traffic() ? needed_rate : ample_rate);
   if (capacity_ >= goal) {
-    if (now - measurement_time_ >= kLimitLifetime &&
+    // Unpaced frames overflow a policer at any mean rate.
+    if (now - measurement_time_ >= kLimitLifetime && !limiter_.is_policed(now) &&
         limiter_.get_limit().value_or(kMaxAccessCapacity) > ample_rate * 2 &&
         get_media_rate() >= ample_rate * kUtilization)
       is_limited_ = false;

@@ -26,6 +26,8 @@ class AccessRateController {
   std::optional<DataRate> get_capacity() const;
   // The capacity, whether or not it is a limit. It is zero at first.
   DataRate get_proven_rate() const { return get_capacity().value_or(capacity_); }
+  // Whether a capacity bounds the rate, other than one that only paces frames as a test.
+  bool bounds_rate() const { return is_limited_ || (limiter_.is_testing() && !limiter_.is_in_pacing_round()); }
   // What media may use of the capacity on average.
   std::optional<DataRate> get_media_rate() const;
   // Zero outside a pulse.

@@ -127,8 +127,9 @@ void AccessRepair::set_repair_conditions(const LinkSummary& summary, const Acces
       .send_gap = summary.send_gap};
   if (summary.is_repairable && !conditions.is_standby) {
     repair.audio_loss_fraction = summary.loss.get_recent_loss_fraction();
-    repair.loss_fraction = std::min(repair.audio_loss_fraction, conditions.random_loss_fraction +
-                                                                    (decision.rate.capacity ? 0 : kMaxUnverifiedLoss));
+    repair.loss_fraction =
+        std::min(repair.audio_loss_fraction,
+                 conditions.random_loss_fraction + (conditions.is_rate_bounded ? 0 : kMaxUnverifiedLoss));
     path_loss_fraction_ = repair.loss_fraction;
     // On a narrow link, redundancy for a remembered loss costs more audio than it saves.
     if (has_spare_rate_) {

@@ -16,6 +16,8 @@ class AccessRepair {
     Duration added_round_trip_time{};
     double random_loss_fraction = 0;
     bool is_standby = false;
+    // See AccessRateController::bounds_rate.
+    bool is_rate_bounded = false;
     bool is_policed = false;
     bool expects_stalls = false;
     // A queue or a pulse may explain a silence.

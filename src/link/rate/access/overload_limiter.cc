@@ -30,6 +30,15 @@ constexpr double kMinLostBurstBytes = 3200;
 constexpr Duration kLongQueueDelay = 100ms;
 constexpr Duration kDrainedQueueDelay = 40ms;
 
+// A pacing round needs deliveries of the first multiple of the rate in use, and runs at the second.
+constexpr double kMinPacingRoundShare = 0.6;
+constexpr double kPacingRoundGain = 1.3;
+// Its loss is in excess with this tolerance, if it has this many lossy samples, which is more than one outage causes.
+constexpr double kPacingRoundTolerance = 0.05;
+constexpr int kMinLossySampleCount = 4;
+// Pacing has ended the loss if under this share of the random loss remains.
+constexpr double kMaxPacedLossShare = 0.3;
+
 // The rates of the first and of later rounds, as shares of the rate that passed before.
 constexpr double kFirstRoundGain = 0.9;
 constexpr double kLaterRoundGain = 0.65;
@@ -57,6 +66,7 @@ void OverloadLimiter::Run::append_sample(const Run& sample) {
   delivered_bytes += sample.delivered_bytes;
   lost_bytes += sample.lost_bytes;
   ++sample_count;
+  if (sample.lost_bytes > 0) ++lossy_sample_count;
 }
 
 void OverloadLimiter::record_feedback(const LinkFeedback& feedback, const AccessMeasurement& measurement,
@@ -87,8 +97,7 @@ void OverloadLimiter::record_feedback(const LinkFeedback& feedback, const Access
     burst_loss_time_ = now;
   if (test_) {
     if (run_.sample_count < kMinRoundSampleCount) return;
-    test_->signal == Signal::kLongSharedQueue ? evaluate_queue_round(*test_, measurement)
-                                              : evaluate_loss_round(*test_, measurement);
+    evaluate_round(*test_, measurement);
     if (!test_) run_ = {};
     return;
   }
@@ -100,7 +109,16 @@ void OverloadLimiter::record_feedback(const LinkFeedback& feedback, const Access
   if (queue.has_cross_traffic() && queue.has_recent_queue(now) &&
       queue.get_source() != QueueClassifier::Source::kOwnTraffic)
     detect_long_queue(measurement);
-  if (!test_) detect_excess_loss(sample, measurement, queue);
+  if (test_) return;
+  if (measurement.is_probing && has_overflowed(now)) return record_pulse_sample(now, sample);
+  detect_excess_loss(sample, measurement, queue);
+}
+
+// The loss of a pulse is neither random nor an overload by media. It shows that the bottleneck still has no queue.
+void OverloadLimiter::record_pulse_sample(Instant now, const Run& sample) {
+  if (sample.lost_bytes > 0) pulse_loss_time_ = now;
+  run_ = {};
+  excess_loss_ = 0;
 }
 
 void OverloadLimiter::discard_pending_loss(Instant now) {
@@ -114,7 +132,9 @@ void OverloadLimiter::record_capacity(Instant now, DataRate capacity) {
   if (!test_) discard_pending_loss(now);
 }
 
-bool OverloadLimiter::has_overflowed(Instant now) const { return test_ || now - overflow_time_ < kOverflowMemory; }
+bool OverloadLimiter::has_overflowed(Instant now) const {
+  return test_ || now - std::max(overflow_time_, pulse_loss_time_) < kOverflowMemory;
+}
 
 bool OverloadLimiter::has_lost_burst(Instant now) const { return now - burst_loss_time_ < kOverflowMemory; }
 
@@ -134,9 +154,8 @@ void OverloadLimiter::detect_long_queue(const AccessMeasurement& measurement) {
 
 void OverloadLimiter::detect_excess_loss(const Run& sample, const AccessMeasurement& measurement,
                                          const QueueClassifier& queue) {
-  // Without video, a limit could only remove the repair of audio.
-  const bool limits_only_repair = measurement.demand.carried_video_rate == DataRate() && !limit_;
-  const double expected_loss = std::max(random_loss_fraction_, limits_only_repair ? kRepairableLoss : 0);
+  const AccessDemand& demand = measurement.demand;
+  const double expected_loss = std::max(random_loss_fraction_, limits_only_repair(demand) ? kRepairableLoss : 0);
   excess_loss_ +=
       std::min(sample.get_loss_fraction(), kMaxSampleLoss) - expected_loss * kToleranceFactor - kMinTolerance;
   if (excess_loss_ <= 0) {
@@ -151,15 +170,26 @@ void OverloadLimiter::detect_excess_loss(const Run& sample, const AccessMeasurem
 
   if (queue.has_recent_queue(measurement.now)) {
     start_round(test_.emplace(Test{Signal::kLossBehindQueue, kMaxLaterRoundCount}), measurement, kFirstRoundGain);
-  } else if (limits_only_repair && random_loss_fraction_ > kMinKnownRandomLoss) {
+  } else if (limits_only_repair(demand) && random_loss_fraction_ > kMinKnownRandomLoss) {
     // Loss that was random is probably still so, and a test would remove the redundancy that it needs.
     set_random_loss_fraction(run_.get_loss_fraction());
     discard_pending_loss(measurement.now);
+  } else if (demand.has_video() && !is_policed(measurement.now) &&
+             run_.get_delivery_rate() > demand.get_used_rate() * kMinPacingRoundShare) {
+    test_ = {.signal = Signal::kLoss,
+             .rate = std::max(demand.get_used_rate(), run_.get_delivery_rate()) * kPacingRoundGain,
+             .is_pacing_round = true};
+    discard_pending_loss(measurement.now);
   } else {
-    // Bytes that passed before a fall, or through a policer's full bucket, may leave the first round's rate too high.
-    const bool needs_second_round = run_.get_loss_fraction() > kMaxPlausibleRandomLoss && !limits_only_repair;
-    start_round(test_.emplace(Test{Signal::kLoss, needs_second_round ? 1 : 0}), measurement, kFirstRoundGain);
+    start_loss_test(measurement);
   }
+}
+
+void OverloadLimiter::start_loss_test(const AccessMeasurement& measurement) {
+  // Bytes that passed before a fall, or through a policer's full bucket, may leave the first round's rate too high.
+  const bool needs_second_round =
+      run_.get_loss_fraction() > kMaxPlausibleRandomLoss && !limits_only_repair(measurement.demand);
+  start_round(test_.emplace(Test{Signal::kLoss, needs_second_round ? 1 : 0}), measurement, kFirstRoundGain);
 }
 
 void OverloadLimiter::start_round(Test& test, const AccessMeasurement& measurement, double gain) {
@@ -170,6 +200,26 @@ void OverloadLimiter::start_round(Test& test, const AccessMeasurement& measureme
   test.reference = run_;
   test.rate = std::max(run_.get_delivery_rate() * (gain / (1 - random_loss_fraction_)), min_rate);
   discard_pending_loss(measurement.now);
+}
+
+void OverloadLimiter::evaluate_round(Test& test, const AccessMeasurement& measurement) {
+  if (test.is_pacing_round) return evaluate_pacing_round(test, measurement);
+  if (test.signal == Signal::kLongSharedQueue) return evaluate_queue_round(test, measurement);
+  evaluate_loss_round(test, measurement);
+}
+
+// Unlike the run that raised the signal, this one was not selected for its loss. So it dismisses most false signals,
+// and a false confirmation leaves a limit that the media fits.
+void OverloadLimiter::evaluate_pacing_round(const Test& test, const AccessMeasurement& measurement) {
+  const double loss_fraction = run_.get_loss_fraction();
+  if (loss_fraction > random_loss_fraction_ * kToleranceFactor + kPacingRoundTolerance &&
+      run_.lossy_sample_count >= kMinLossySampleCount) {
+    start_loss_test(measurement);
+  } else if (loss_fraction < std::max(random_loss_fraction_ * kMaxPacedLossShare, kMinKnownRandomLoss)) {
+    set_limit(measurement.now, test.rate);
+  } else {
+    test_.reset();
+  }
 }
 
 void OverloadLimiter::evaluate_queue_round(Test& test, const AccessMeasurement& measurement) {

@@ -8,6 +8,7 @@ namespace wovenline {
 // Bounds the rate behind a bottleneck that an own queue does not reveal: a policer, a short queue, or a link that other
 // calls share. It tells those from random loss and from TCP by experiment: it lowers the rate, and keeps the limit only
 // if the loss or the queue falls with it. Calls that share a link get the signal together, and so test together.
+// If most of the media still arrives, the first round only paces it, since bursts alone can overflow a bottleneck.
 class OverloadLimiter {
  public:
   void record_feedback(const LinkFeedback& feedback, const AccessMeasurement& measurement,
@@ -24,6 +25,7 @@ class OverloadLimiter {
   // A queue has measured the capacity, which answers a test at a higher rate.
   void record_capacity(Instant now, DataRate capacity);
   bool is_testing() const { return test_.has_value(); }
+  bool is_in_pacing_round() const { return test_ && test_->is_pacing_round; }
   // Whether the bottleneck has recently dropped datagrams, or is suspected to.
   bool has_overflowed(Instant now) const;
   // Whether that loss came without a queue.
@@ -44,6 +46,7 @@ class OverloadLimiter {
     double delivered_bytes = 0;
     double lost_bytes = 0;
     int sample_count = 0;
+    int lossy_sample_count = 0;
 
     void append_sample(const Run& sample);
     double get_loss_fraction() const { return lost_bytes / std::max(delivered_bytes + lost_bytes, 1.0); }
@@ -59,11 +62,21 @@ class OverloadLimiter {
     // What the previous rate gave.
     Run reference;
     bool is_first_round = true;
+    // rate is above the rate in use, so the round only spreads frames in time.
+    bool is_pacing_round = false;
   };
 
+  // Without video, a limit could only remove the repair of audio.
+  bool limits_only_repair(const AccessDemand& demand) const {
+    return demand.carried_video_rate == DataRate() && !limit_;
+  }
   void detect_long_queue(const AccessMeasurement& measurement);
   void detect_excess_loss(const Run& sample, const AccessMeasurement& measurement, const QueueClassifier& queue);
+  void record_pulse_sample(Instant now, const Run& sample);
+  void start_loss_test(const AccessMeasurement& measurement);
   void start_round(Test& test, const AccessMeasurement& measurement, double gain);
+  void evaluate_round(Test& test, const AccessMeasurement& measurement);
+  void evaluate_pacing_round(const Test& test, const AccessMeasurement& measurement);
   void evaluate_queue_round(Test& test, const AccessMeasurement& measurement);
   void evaluate_loss_round(Test& test, const AccessMeasurement& measurement);
   void set_limit(Instant now, std::optional<DataRate> limit);
@@ -85,6 +98,8 @@ class OverloadLimiter {
   Instant loss_time_ = kDistantPast;
   Instant burst_loss_time_ = kDistantPast;
   Instant overflow_time_ = kDistantPast;
+  // When a bottleneck that had overflowed last dropped part of a pulse.
+  Instant pulse_loss_time_ = kDistantPast;
   // When a long queue last stood that a test had not shortened.
   Instant unresponsive_queue_time_ = kDistantPast;
   PacketLimitDetector packet_limit_;

@@ -27,7 +27,7 @@ constexpr DataRate kMinCeilingVideoRate = DataRate::from_kbit_s(120);
 void RateCeiling::update_rate(const AccessMeasurement& measurement, const QueueClassifier& queue) {
   const AccessDemand& demand = measurement.demand;
   const std::optional<QueuedSpan>& span = measurement.span;
-  const DataRate media_rate = demand.get_protected_audio_rate() + demand.carried_video_rate;
+  const DataRate media_rate = demand.get_used_rate();
   const bool is_congested =
       demand.has_video() && span && span->is_busy && measurement.history.get_standing_delay() > kMinCongestionDelay &&
       media_rate > span->throughput * kMinMediaShare && media_rate < span->throughput * kMaxOverloadRatio &&
