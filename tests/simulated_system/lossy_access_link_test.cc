@@ -78,5 +78,17 @@ TEST(LossyAccessLink, VideoPassesAPolicerOrAQueueShorterThanAFrame) {
     EXPECT_GE(measure_video_on_time_percent(1, access), 98) << access;
 }
 
+// K592. Such outages resemble a limit on packets, but do not return with the rate.
+TEST(LossyAccessLink, VideoReturnsSoonAfterRegularOutages) {
+  std::string events;
+  for (int index = 0; index < 4; ++index) {
+    const double start_s = 3 + 0.5 * index;
+    events +=
+        fmt::format(R"({{ at_s = {}, until_s = {}, action = "set_access", group = "main", loss_percent = 100 }},)",
+                    start_s, start_s + 0.15);
+  }
+  EXPECT_GE(measure_video_on_time_percent(1, "delay_ms = 15", /*trunk_loss_percent=*/0, events), 90);
+}
+
 }  // namespace
 }  // namespace wovenline

@@ -50,6 +50,9 @@ constexpr double kMaxRoundSampleCount = 40;
 constexpr double kVerdictThreshold = 0.35;
 // Audio and acknowledgements keep their packets when the rate falls.
 constexpr double kPacketLimitGain = 0.75;
+// Outages that return after a pause between these have followed the rate, which those of a Wi-Fi scan do not.
+constexpr Duration kMinPacketLimitRecurrence = 2500ms;
+constexpr Duration kMaxPacketLimitRecurrence = 60s;
 
 // Growth of the limit per second: a rate, which evens out the shares of several calls, and a share that rises with
 // the time since the overflow, or on a link with room with its square.
@@ -72,12 +75,7 @@ void OverloadLimiter::Run::append_sample(const Run& sample) {
 void OverloadLimiter::record_feedback(const LinkFeedback& feedback, const AccessMeasurement& measurement,
                                       const QueueClassifier& queue) {
   const Instant now = measurement.now;
-  if (const std::optional<DataRate> rate = packet_limit_.add_deliveries(feedback.deliveries);
-      rate && measurement.demand.has_video()) {
-    set_limit(now, std::max(*rate * kPacketLimitGain, measurement.demand.get_protected_audio_rate() * kAudioHeadroom));
-    counts_packets_ = true;
-    discard_pending_loss(now);
-  }
+  detect_packet_limit(feedback, measurement);
   if (pending_.start_time == kNever || pending_.start_time <= min_send_time_) {
     pending_ = {.start_time = feedback.send_time};
     return;
@@ -137,6 +135,20 @@ bool OverloadLimiter::has_overflowed(Instant now) const {
 }
 
 bool OverloadLimiter::has_lost_burst(Instant now) const { return now - burst_loss_time_ < kOverflowMemory; }
+
+void OverloadLimiter::detect_packet_limit(const LinkFeedback& feedback, const AccessMeasurement& measurement) {
+  const Instant now = measurement.now;
+  const Duration age = now - packet_limit_time_;
+  const bool is_recurrence = age > kMinPacketLimitRecurrence && age < kMaxPacketLimitRecurrence;
+  const std::optional<DataRate> rate =
+      packet_limit_.add_deliveries(feedback.deliveries, /*expects_outage=*/is_recurrence && counts_packets_);
+  if (!rate || !measurement.demand.has_video()) return;
+  set_limit(now, std::max(*rate * kPacketLimitGain, measurement.demand.get_protected_audio_rate() * kAudioHeadroom));
+  counts_packets_ = true;
+  holds_packet_limit_ = holds_packet_limit_ || is_recurrence;
+  packet_limit_time_ = now;
+  discard_pending_loss(now);
+}
 
 void OverloadLimiter::detect_long_queue(const AccessMeasurement& measurement) {
   const AccessDemand& demand = measurement.demand;
@@ -265,14 +277,14 @@ void OverloadLimiter::set_limit(Instant now, std::optional<DataRate> limit) {
 }
 
 void OverloadLimiter::raise_limit(Instant now, Duration elapsed, bool is_nearly_full) {
-  // It takes three outages to find a packet limit again, so that limit is held first.
-  const double age_s = to_seconds(now - overflow_time_ - (counts_packets_ ? kOverflowMemory : 0s));
+  // Each test of a packet limit costs an outage, so one that has recurred is held first.
+  const double age_s = to_seconds(now - overflow_time_ - (holds_packet_limit_ ? kOverflowMemory : 0s));
   if (!limit_ || age_s < 0) return;
   const double growth = is_nearly_full ? kLinearGrowth * age_s : kQuadraticGrowth * age_s * age_s;
   *limit_ += (kAdditiveGrowth + *limit_ * growth) * to_seconds(elapsed);
   if (*limit_ < kMaxAccessCapacity) return;
   limit_.reset();
-  counts_packets_ = false;
+  counts_packets_ = holds_packet_limit_ = false;
 }
 
 void OverloadLimiter::set_random_loss_fraction(double fraction) {

@@ -70,6 +70,7 @@ class OverloadLimiter {
   bool limits_only_repair(const AccessDemand& demand) const {
     return demand.carried_video_rate == DataRate() && !limit_;
   }
+  void detect_packet_limit(const LinkFeedback& feedback, const AccessMeasurement& measurement);
   void detect_long_queue(const AccessMeasurement& measurement);
   void detect_excess_loss(const Run& sample, const AccessMeasurement& measurement, const QueueClassifier& queue);
   void record_pulse_sample(Instant now, const Run& sample);
@@ -103,8 +104,12 @@ class OverloadLimiter {
   // When a long queue last stood that a test had not shortened.
   Instant unresponsive_queue_time_ = kDistantPast;
   PacketLimitDetector packet_limit_;
+  // When it last reported a rate.
+  Instant packet_limit_time_ = kDistantPast;
   bool is_policed_ = false;
   bool counts_packets_ = false;
+  // The outages have returned with the rate.
+  bool holds_packet_limit_ = false;
 };
 
 }  // namespace wovenline

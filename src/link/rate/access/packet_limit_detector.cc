@@ -14,7 +14,9 @@ constexpr Duration kMaxPeriod = 2100ms;
 constexpr Duration kPeriodTolerance = 45ms;
 // Outages that outlast this many reductions of the rate do not depend on it.
 constexpr int kMaxReductionCount = 4;
-// With more loss between two outages, they may be runs of random loss.
+// With more loss between two outages, as shares of the later one and of the bytes sent, they may be runs of random
+// loss.
+constexpr double kMaxOtherLossRatio = 0.3;
 constexpr double kMaxOtherLossFraction = 0.25;
 
 int32_t count_missing_bytes(const DatagramDelivery& first, const DatagramDelivery& last) {
@@ -23,13 +25,18 @@ int32_t count_missing_bytes(const DatagramDelivery& first, const DatagramDeliver
 
 }  // namespace
 
-std::optional<DataRate> PacketLimitDetector::add_deliveries(std::span<const DatagramDelivery> deliveries) {
+std::optional<DataRate> PacketLimitDetector::add_deliveries(std::span<const DatagramDelivery> deliveries,
+                                                            bool expects_outage) {
   std::optional<DataRate> rate;
   for (const DatagramDelivery& delivery : deliveries) {
     const DatagramDelivery previous = std::exchange(previous_, delivery);
     const int32_t missing_bytes = count_missing_bytes(previous, delivery);
-    if (delivery.send_time - previous.send_time >= kMinOutageDuration && missing_bytes >= kMinOutageBytes)
-      rate = record_outage(delivery, missing_bytes);
+    if (delivery.send_time - previous.send_time < kMinOutageDuration || missing_bytes < kMinOutageBytes) continue;
+    if (const std::optional<DataRate> period_rate = record_outage(delivery, missing_bytes)) {
+      rate = passed_rate_ = *period_rate;
+    } else if (expects_outage && was_only_loss_) {
+      rate = passed_rate_;
+    }
   }
   return rate;
 }
@@ -41,9 +48,11 @@ std::optional<DataRate> PacketLimitDetector::record_outage(const DatagramDeliver
   // Heavy random loss has long runs too, and one that takes a burst of video can be most of it.
   const int32_t other_lost_bytes = count_missing_bytes(start, end) - outage_bytes;
   const double other_sent_bytes = static_cast<double>(end.sent_bytes - start.sent_bytes) - outage_bytes;
-  const bool is_only_loss =
-      other_lost_bytes < outage_bytes && other_lost_bytes < other_sent_bytes * kMaxOtherLossFraction;
-  regular_count_ = is_regular && is_only_loss && period > kMinPeriod && period < kMaxPeriod ? regular_count_ + 1 : 0;
+  const bool is_only_loss = other_lost_bytes < outage_bytes * kMaxOtherLossRatio &&
+                            other_lost_bytes < other_sent_bytes * kMaxOtherLossFraction;
+  const bool was_only_loss = std::exchange(was_only_loss_, is_only_loss);
+  const bool is_periodic = is_regular && period > kMinPeriod && period < kMaxPeriod;
+  regular_count_ = is_periodic && was_only_loss && is_only_loss ? regular_count_ + 1 : 0;
   if (regular_count_ == 0 || regular_count_ > kMaxReductionCount) return std::nullopt;
   return DataRate::from_bytes(end.delivered_bytes - start.delivered_bytes, period);
 }

@@ -10,8 +10,9 @@ namespace wovenline {
 // intervals.
 class PacketLimitDetector {
  public:
-  // Returns the rate that passed in a period whose outage has just ended.
-  std::optional<DataRate> add_deliveries(std::span<const DatagramDelivery> deliveries);
+  // Returns the rate that passed in a period whose outage has just ended. With expects_outage, a single outage
+  // returns the last such rate again.
+  std::optional<DataRate> add_deliveries(std::span<const DatagramDelivery> deliveries, bool expects_outage);
 
  private:
   std::optional<DataRate> record_outage(const DatagramDelivery& end, int32_t outage_bytes);
@@ -22,6 +23,9 @@ class PacketLimitDetector {
   Duration period_{};
   // Of consecutive outages with that period.
   int regular_count_ = 0;
+  // Whether the last outage was nearly all of the loss since the one before it.
+  bool was_only_loss_ = false;
+  DataRate passed_rate_;
 };
 
 }  // namespace wovenline
