@@ -32,6 +32,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [The access controller for fading links](access-controller.md)
 - [A rate ceiling in place of the fading mode](access-ceiling.md)
 - [A ceiling that follows the mean queue delay](delay-driven-ceiling.md)
+- [Loss on callers' links that the mean rate does not cause](access-loss-tests.md)
 - [Expected failures on callers' links](expected-failures-access.md)
 - [Audio around an outage of the uplink](uplink-outages.md)
 - [Rate control on callers' links](access-rate-control.md)

@@ -15,7 +15,7 @@ on four each, so none became a regression test. The budgets are calculated, with
 | `many_video_calls_share_a_long_queue` | 5 of 5; worst flow 89 to 97% | None. 210 kbit/s a call holds audio and its repair. |
 | `video_calls_share_a_short_packet_queue` | 4 of 17; 25 to 50% bad windows | None. Audio takes a sixth of the link. |
 | `repair_triples_traffic_of_thin_trunks` | 5 of 5; 4.7 to 5.1 bytes per byte, against 4.3 | None is known. |
-| `video_on_lossy_uncapped_links` | 2 of 5; at least 87.5% | None. [A higher threshold for excess loss](bugs/K591-differential-search.md#partial-fix-of-k591) helped only in part. |
+| `video_on_lossy_uncapped_links` | 2 of 5; at least 87.5% | None. [A higher threshold for excess loss](bugs/K591-differential-search.md#partial-fix-of-k591) helped only in part. [Since fixed](access-loss-tests.md), and a regression test. |
 | `video_returns_slowly_after_heavy_loss` | 2 of 5; at least 72.5% | None. [A test confirms a policer](delay-driven-ceiling.md#false-limits-after-heavy-loss) if the loss ends during it. |
 
 `black_holes_behind_access_queues`, which combines several faults, was not examined.
