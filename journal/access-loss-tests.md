@@ -46,7 +46,7 @@ leaves a limit that the media fits. Any other result dismisses the signal. Each 
 
 ## What failed, and what remains
 
-- A fixed credit of 0.5 ms capped a fast link at one datagram per wake-up. The credit is now what a datagram leaves of 4.5 ms.
+- A fixed credit of 0.5 ms capped a fast link at one datagram per wake-up. The credit is now what a datagram leaves of 4.5 ms, and at least 0.5 ms. Without that minimum, `trickle_of_packets_counts_as_an_interruption` failed.
 - The pacing round first dropped the repair for unverified loss, like any test, and so doubled the time without it. `LinkWrap` found that.
 - Ignoring random loss in a policed link's capacity, a pacing round on a link that is already paced, and other gains for that round had no clear effect.
 - The layer of 150 kbit/s needs about 89% of the 0.3 Mbit/s in datagrams that fit its queue, which is all that media may use.

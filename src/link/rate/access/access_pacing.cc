@@ -15,9 +15,11 @@ constexpr double kDefaultLinkRateGain = 5;
 constexpr double kSpreadFrameGain = 2.6;
 // A burst may take this long of the link. It holds two datagrams, whose arrivals then show the link rate.
 constexpr Duration kBurstTime = 15ms;
-// Absorbs a late wake-up. Behind a policer, the burst and one datagram together take at most the second.
+// Absorbs a late wake-up. Behind a policer, the burst and one datagram together take at most the second,
+// and the burst at least the third.
 constexpr Duration kShortQueueBurstTime = 2ms;
 constexpr Duration kMaxPolicedBurstTime = 4500us;
+constexpr Duration kMinPolicedBurstTime = 500us;
 
 // Audio waits for one datagram of video, which takes at most this long. The minimum keeps the headers under a tenth.
 constexpr Duration kMaxDatagramTime = 15ms;
@@ -64,8 +66,8 @@ void pace_at_capacity(const PacingInputs& inputs, DataRate capacity, RateDecisio
   decision.burst_bytes = has_short_queue ? capacity.get_bytes_in(kShortQueueBurstTime)
                                          : std::max(capacity.get_bytes_in(kBurstTime), 1.2 * datagram_bytes);
   if (is_policed)
-    decision.burst_bytes =
-        std::clamp(capacity.get_bytes_in(kMaxPolicedBurstTime) - datagram_bytes, 0.0, decision.burst_bytes);
+    decision.burst_bytes = std::clamp(capacity.get_bytes_in(kMaxPolicedBurstTime) - datagram_bytes,
+                                      capacity.get_bytes_in(kMinPolicedBurstTime), decision.burst_bytes);
 }
 
 void spread_large_frames(const PacingInputs& inputs, RateDecision& decision) {
