@@ -12,8 +12,8 @@ reached no record. [K114](K114-hang-up-sent-once.md) had rejected a longer timeo
 It ends with a confirmation, with the rejection of a deleted call, or after an hour, when a renewed ticket has expired. A close that is older than 10 s gives up its thread if over 128 of the 256 are in use,
 or if the process exits. So it takes no thread from a new close, and delays an exit by at most a second.
 
-Such a late close sends no report, only the `Detach`, which the relay publishes at the rendezvous relays. By reading, a report would make the old instance the peer's current one if a successor on another device had been silent
-for 300 ms. A published close is ordered against the instances that the peer has heard.
+The first version sent no report after 10 s, because a stale one [misleads the peer](K693-stale-close-counts-an-outage.md). But the session of a TURN client reads only reports, and its record then had 1,573 expected
+packets for 201 sent (`TurnLateHangUpTest`, simulated). The receiver now ignores a stale report, and every attempt sends one.
 
 Tests: `HangUpAfterLongOutageTest` (four of its seven failed before; the others guard successors and deleted calls), `HangUpTest.SurvivesAnOutageThatEndsTheSession`, which was an expected failure, and on real sockets
 `MiddleboxTest.HangUpOverTlsSurvivesAnOutageThatEndsTheSession`.

@@ -93,8 +93,7 @@ std::optional<RelayId> CallCloser::find_confirming_standby() const {
 
 void CallCloser::send_close_messages(Instant send_time, DatagramSink& sink) {
   next_close_time_ = context_.now + kReportInterval;
-  // A report would make this the peer's current instance, even if it has heard a successor meanwhile.
-  if (is_hang_up_ && redial_count_ == 0 && sender_.can_send()) reports_.send_report(send_time, send_time - close_time_);
+  if (is_hang_up_ && sender_.can_send()) reports_.send_report(send_time, send_time - close_time_);
   // In one datagram, the Detach would come first.
   attachments_.poll(sink);
   Detach detach{.quality = context_.heartbeat.quality,

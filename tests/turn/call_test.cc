@@ -179,6 +179,35 @@ TEST(TurnCall, AnyAddressStandsForAnSdkParticipant) {
   EXPECT_EQ(caller.client->get_status_reason(), StatusReason::kCallEnded);
 }
 
+// The parameter is the length of the SDK's outage in seconds.
+using TurnLateHangUpTest = testing::TestWithParam<int>;
+
+TEST_P(TurnLateHangUpTest, CountsNoLossAfterTheCloseOfAnOfflineSdk) {
+  TurnMesh mesh("ab");
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  TurnTestClient& client = mesh.add_client(1, TurnMesh::make_credential(mesh.issue_ticket(5, 0, {1}, {2}), false));
+  ASSERT_EQ(client.allocate_address(), kNone);
+  ASSERT_EQ(client.bind_channel(SocketAddress::parse_text("192.0.2.99:5004").value()), kNone);
+  send_media(mesh, {&client}, 4s);
+  const Instant outage_end_time = mesh.get_time() + GetParam() * 1s;
+  mesh.filter = [&, previous_filter = mesh.filter](MemoryMesh::Datagram& datagram) {
+    const bool is_callers = datagram.source == caller.address || datagram.destination == caller.address;
+    return !(is_callers && mesh.get_time() < outage_end_time) && previous_filter(datagram);
+  };
+  mesh.begin_close(caller);
+  send_media(mesh, {&client}, GetParam() * 1s + 8s);
+  client.refresh_allocation(0);
+  mesh.run_for(1s);
+  const std::vector<CallQuality> records = mesh.get_relay(1).build_load_report().ended_calls;
+  const auto record = std::ranges::find_if(records, [](const CallQuality& entry) { return entry.participant == 0; });
+  ASSERT_NE(record, records.end());
+  EXPECT_NEAR(record->counts.expected_packets[0], caller.offered_counts[0], 60);
+  EXPECT_LT(record->counts.longest_audio_gap_ms, 500);
+  EXPECT_EQ(record->counts.bad_window_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, TurnLateHangUpTest, testing::Values(8, 20));
+
 // A client with two allocations, whose streams end, calls an SDK.
 class TurnStreamEndTest : public testing::Test {
  protected:
