@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
 
+#include <atomic>
+#include <csignal>
 #include <thread>
 
+#include "net/guarded_send.h"
 #include "net/platform/clock.h"
 #include "net/poller.h"
 #include "net/receive_batch.h"
@@ -115,6 +118,66 @@ TEST_P(UdpFamilyTest, DatagramsThatExpireBeforeOrDuringAFlushAreDropped) {
   const auto has_size = [](size_t expected) { return testing::Field(&Arrival::payload, testing::SizeIs(expected)); };
   EXPECT_THAT(receive_arrivals(*receiver, 2), testing::ElementsAre(has_size(2), has_size(4)));
   EXPECT_EQ(stalling_batch.get_counters().dropped_datagrams, 2);
+}
+
+std::atomic<bool> has_stalled = false;
+
+// Runs in user space until a signal's handler has stalled the thread, directly after the check of the deadlines.
+int stall_before_guarded_send(int fd, mmsghdr* headers, unsigned int count, int flags) {
+  if (!has_stalled) {
+    const auto stall_thread = [](int) {
+      const timespec duration{.tv_nsec = 600'000'000};
+      nanosleep(&duration, nullptr);
+      has_stalled = true;
+    };
+    const auto previous_handler = std::signal(SIGUSR1, stall_thread);
+    std::atomic<bool> is_spinning = false;
+    const std::jthread signaller([&, thread = pthread_self()] {
+      while (!is_spinning) std::this_thread::yield();
+      pthread_kill(thread, SIGUSR1);
+    });
+    arm_send_guard();
+    for (is_spinning = true; !has_stalled;) continue;
+    std::ignore = std::signal(SIGUSR1, previous_handler);
+  }
+  return send_guarded_messages(fd, headers, count, flags);
+}
+
+TEST_P(UdpFamilyTest, DatagramThatExpiresAfterItsLastCheckIsDropped) {
+  if (!has_send_guard()) GTEST_SKIP() << "this system has no restartable sequences";
+  has_stalled = false;
+  SendBatch guarded_batch(SendBatch::Guard{arm_send_guard, stall_before_guarded_send});
+  guarded_batch.select_socket(*sender);
+  const Instant now = read_unslewed_clock();
+  size_t size = 0;
+  for (const Instant deadline : {kNever, now + 500ms, now + 1h})
+    guarded_batch.commit_expiring_datagram({receiver->get_local_address()}, ++size, deadline);
+  guarded_batch.flush_datagrams();
+  const auto has_size = [](size_t expected) { return testing::Field(&Arrival::payload, testing::SizeIs(expected)); };
+  EXPECT_THAT(receive_arrivals(*receiver, 2), testing::ElementsAre(has_size(1), has_size(3)));
+  EXPECT_EQ(guarded_batch.get_counters().dropped_datagrams, 1);
+}
+
+TEST_P(UdpFamilyTest, GuardThatIsAlwaysInterruptedLosesNoDatagram) {
+  const auto fail_with_eintr = [](int, mmsghdr*, unsigned int, int) {
+    errno = EINTR;
+    return -1;
+  };
+  SendBatch guarded_batch(SendBatch::Guard{arm_send_guard, fail_with_eintr});
+  guarded_batch.select_socket(*sender);
+  guarded_batch.commit_expiring_datagram({receiver->get_local_address()}, 1, read_unslewed_clock() + 1h);
+  guarded_batch.flush_datagrams();
+  EXPECT_THAT(receive_arrivals(*receiver, 1), testing::SizeIs(1));
+}
+
+TEST_P(UdpFamilyTest, GuardedSendReportsErrorsLikeSendmmsg) {
+  mmsghdr header{};
+  // A preemption between the two calls gives EINTR.
+  do {
+    arm_send_guard();
+    ASSERT_EQ(send_guarded_messages(-1, &header, 1, 0), -1);
+  } while (errno == EINTR);
+  EXPECT_EQ(errno, EBADF);
 }
 
 TEST(Udp, WildcardSocketAnswersFromTheAddressDialled) {
