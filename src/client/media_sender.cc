@@ -118,6 +118,7 @@ SendTarget MediaSender::compute_target() {
     primary->get_policy().set_audio_demand(admitted_audio_rate);
     audio_rate = std::min(audio_rate, primary->get_policy().get_audio_payload_rate().value_or(audio_rate));
     primary->get_policy().set_video_demand(sum_video_rates(rates_kbit_s));
+    primary->get_policy().set_adaptive_encoder(has_adaptive_encoder());
     const std::optional<DataRate> uplink_rate = primary->get_policy().get_video_payload_rate();
     context_.heartbeat.uplink_layer_count = count_fitting_layers(rates_kbit_s, uplink_rate);
     if (uplink_rate) limits.rate = std::min(limits.rate.value_or(*uplink_rate), *uplink_rate);

@@ -43,6 +43,7 @@ class MediaSender {
   Policer& get_policer() { return policer_; }
   Instant get_last_audio_time() const { return last_audio_time_; }
   LayerRates get_enabled_rates() const;
+  bool has_adaptive_encoder() const { return allocator_.has_adaptive_encoder(); }
   bool is_audio_stopped() const;
 
  private:

@@ -41,6 +41,7 @@ PeerReport ReportSender::build_report() const {
   report.downlink_video_limit = get_downlink_service().downlink_video_limit;
   report.downlink_audio_limit = get_downlink_service().downlink_audio_limit;
   report.rates_kbit_s = media_.get_enabled_rates();
+  report.follows_target = media_.has_adaptive_encoder();
   report.access_round_trip_time = sender_.get_downlink_cost();
   report.sent_counts = sender_.get_sent_counts();
   report.key_frame_source = sender_.get_key_frame_source();

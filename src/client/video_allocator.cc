@@ -26,7 +26,9 @@ constexpr double kTargetUtilization = 0.95;
 }  // namespace
 
 void VideoAllocator::record_offered_bytes(Layer layer, size_t size) {
-  if ((active_layer_mask_ >> to_index(layer) & 1) != 0) shedder_.record_offered_bytes(layer, size);
+  if ((active_layer_mask_ >> to_index(layer) & 1) == 0) return;
+  shedder_.record_offered_bytes(layer, size);
+  if (layer != Layer::kAudio) response_.record_offered_bytes(size);
 }
 
 SendTarget VideoAllocator::update_target(Instant now, const LayerRates& rates_kbit_s, const VideoLimits& limits) {
@@ -65,6 +67,8 @@ SendTarget VideoAllocator::update_target(Instant now, const LayerRates& rates_kb
   target.rate_kbit_s = rates_kbit_s[0] + static_cast<uint32_t>(std::clamp(limit_kbit_s * kTargetUtilization,
                                                                           min_target_kbit_s, active_kbit_s));
   active_layer_mask_ = target.active_layer_mask;
+  response_.record_target(now, DataRate::from_kbit_s(active_kbit_s),
+                          DataRate::from_kbit_s(target.rate_kbit_s - rates_kbit_s[0]));
   return target;
 }
 

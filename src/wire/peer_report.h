@@ -105,6 +105,8 @@ struct PeerReport {
   RateLimit downlink_audio_limit = kNoRateLimit;
   // Of the layers that this caller has to send, whether or not they are carried.
   LayerRates rates_kbit_s{};
+  // This caller's video encoder has been observed to follow a reduced target.
+  bool follows_target = false;
   // Less the caller's ClockSavings::receive.
   Duration access_round_trip_time{};
   // How many packets the application has offered in each layer, sent or not. The low bits are the last sequence number.
@@ -131,7 +133,7 @@ struct PeerReport {
                       field<14>(sent_counts), field<15>(key_frame_counters), field<16>(uptime),
                       field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask), field<30>(clock_uncertain),
                       field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
-                      field<19>(is_route_narrow), field<24>(downlink_audio_limit));
+                      field<19>(is_route_narrow), field<24>(downlink_audio_limit), field<20>(follows_target));
   }
 };
 

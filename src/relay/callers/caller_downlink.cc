@@ -98,6 +98,7 @@ void CallerSession::update_access_policy(CallerLink& link, const CallerHeartbeat
   policy.set_role(heartbeat.role == PathRole::kActive ? AccessRole::kPrimary : AccessRole::kStandby);
   policy.set_audio_demand(DataRate::from_kbit_s(heartbeat.peer_rates_kbit_s[0]));
   policy.set_video_demand(sum_video_rates(heartbeat.peer_rates_kbit_s));
+  policy.set_adaptive_encoder(heartbeat.peer_follows_target);
   if (heartbeat.role == PathRole::kActive && heartbeat.downlink_kbit_s != 0) {
     policy.adopt_capacity(worker_.now, DataRate::from_kbit_s(heartbeat.downlink_kbit_s));
     service_.downlink_video_limit = encode_rate_limit(policy.get_video_payload_rate());

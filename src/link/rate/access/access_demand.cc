@@ -47,7 +47,8 @@ Duration AccessDemandMeter::update_demand(Instant now, DataRate admitted_video_r
              .redundancy_rate = redundancy_.rate,
              .video_rate = video_rate * video_factor,
              .carried_video_rate = carried_video_.rate * video_factor,
-             .video_overhead_factor = video_factor};
+             .video_overhead_factor = video_factor,
+             .has_adaptive_encoder = demand_.has_adaptive_encoder};
   return elapsed;
 }
 

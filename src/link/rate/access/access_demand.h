@@ -25,9 +25,12 @@ struct AccessDemand {
   DataRate carried_video_rate;
   // IP bytes per offered byte of video, with its repair.
   double video_overhead_factor = 1;
+  // See AccessPolicy::set_adaptive_encoder.
+  bool has_adaptive_encoder = false;
 
   // Whether the link carries more video than audio.
   bool has_video() const { return carried_video_rate > audio_rate; }
+  bool has_adaptive_video() const { return has_adaptive_encoder && carried_video_rate > DataRate(); }
   DataRate get_protected_audio_rate() const { return essential_rate + reserved_redundancy_rate; }
   DataRate get_used_rate() const { return get_protected_audio_rate() + carried_video_rate; }
   DataRate get_total_rate() const { return essential_rate + redundancy_rate + video_rate; }
@@ -41,6 +44,7 @@ class AccessDemandMeter {
   void record_audio(size_t size) { audio_.pending_bytes += static_cast<double>(size); }
   void record_video(size_t size, bool is_carried);
   void record_redundancy(double size) { redundancy_.pending_bytes += size; }
+  void set_adaptive_encoder(bool is_adaptive) { demand_.has_adaptive_encoder = is_adaptive; }
   // admitted_video_rate is in payload bytes. Returns the length of the interval that has just ended, or zero.
   Duration update_demand(Instant now, DataRate admitted_video_rate, double loss_fraction);
   const AccessDemand& get_demand() const { return demand_; }

@@ -10,6 +10,8 @@ inline constexpr DataRate kMinAccessCapacity = DataRate::from_kbit_s(40);
 inline constexpr DataRate kMaxAccessCapacity = DataRate::from_mbit_s(1000);
 // The least capacity, as a multiple of the rate of audio, on which that audio drains its own queue.
 inline constexpr double kAudioHeadroom = 1.2;
+// Without a pulse, no estimate grows beyond this multiple of the rate in use.
+inline constexpr double kMaxUntestedGain = 2.1;
 
 // What one feedback shows, for the parts of AccessRateController. The references are valid during one call.
 struct AccessMeasurement {

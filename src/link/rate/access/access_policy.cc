@@ -24,8 +24,9 @@ constexpr DataRate kMinAudioOnlyCapacity = DataRate::from_kbit_s(130);
 // The window allows for these multiples of the media rate and of the capacity, so that a backlog can drain.
 constexpr double kMediaRateWindowGain = 1.1;
 constexpr double kCapacityWindowGain = 0.6;
-// On a stalling link it allows for at most this multiple of the rate in use.
+// On a stalling link it allows for at most these multiples of the rate in use, by whether the encoder adapts.
 constexpr double kUsedRateWindowGain = 1.2;
+constexpr double kAdaptiveWindowGain = 1.1;
 
 // Each change of the video rate costs a notice, a report and an event of the application.
 constexpr double kVideoRateTolerance = 0.05;
@@ -38,6 +39,8 @@ constexpr double kMaxMediaRateGain = 1.5;
 // The encoder's target falls to zero while the queue grows by the second from the first, and returns at once.
 constexpr Duration kMinReductionDelay = 40ms;
 constexpr Duration kReductionRange = 200ms;
+// On a link with deep fades, an adaptive encoder reacts as if the queue were this many times longer.
+constexpr double kFadeReductionGain = 2.2;
 // The target also leaves the rate that sends the link's backlog within this time.
 constexpr Duration kBacklogDrainTime = 125ms;
 // The headers of 50 audio packets a second, acknowledgements and control messages.
@@ -66,6 +69,7 @@ void AccessPolicy::record_offered_bytes(Priority priority, size_t size, bool /*i
 void AccessPolicy::record_feedback(const LinkSummary& summary, Instant receive_time, const LinkFeedback& feedback) {
   AccessRateController& controller = get_controller();
   stream_.record_feedback(summary, feedback);
+  history_.set_detects_fades(adapts_to_fades(summary.now));
   history_.add_deliveries(feedback.deliveries);
   // A standby's few datagrams meet the queues and losses of the primary's, and measure nothing.
   if (is_standby()) return;
@@ -143,12 +147,13 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, RateDecision& decisio
   const AccessDemand& demand = get_demand();
   AccessRateController& controller = get_controller();
   if (stream_.detect_collapse(summary, demand.carried_video_rate)) adopt_capacity(now, get_audio_only_capacity());
+  window_.set_adaptive_video(demand.has_adaptive_video() && !stream_.is_active());
   // The capacity of a stalling link is soon out of date, so the rate in use bounds its window, even in a pulse.
   const DataRate used_rate = demand.get_protected_audio_rate() + std::max(demand.carried_video_rate, kMinVideoRate);
+  const double used_rate_gain = adapts_to_fades(now) ? kAdaptiveWindowGain : kUsedRateWindowGain;
   const bool limits_window = window_.expects_stalls(now) && video_demand_ > DataRate() && demand.has_video();
   window_.limit_decision(
-      summary, std::min(get_window_rate(), limits_window ? used_rate * kUsedRateWindowGain : kMaxAccessCapacity),
-      decision);
+      summary, std::min(get_window_rate(), limits_window ? used_rate * used_rate_gain : kMaxAccessCapacity), decision);
   const Duration lateness = window_.get_lateness();
 
   if (role_ != AccessRole::kPrimary || demand.audio_rate < kMinProbingAudioRate) audio_start_time_ = now;
@@ -214,7 +219,8 @@ void AccessPolicy::update_encoder_rates(Instant now, Duration queue_delay, size_
   std::optional<DataRate> target_rate = media_rate;
   if (video_demand_ > DataRate()) {
     const DataRate max_rate = total_rate * kMaxMediaRateGain;
-    const double share = 1 - to_seconds(std::max(queue_delay - kMinReductionDelay, 0us)) / to_seconds(kReductionRange);
+    const double delay_s = to_seconds(queue_delay) * (controller.has_deep_fades(now) ? kFadeReductionGain : 1);
+    const double share = 1 - std::max(delay_s - to_seconds(kMinReductionDelay), 0.0) / to_seconds(kReductionRange);
     const DataRate reduced_rate = std::min(media_rate.value_or(max_rate), max_rate) * share -
                                   DataRate::from_bytes(static_cast<double>(backlog_bytes), kBacklogDrainTime);
     if (reduced_rate < total_rate) target_rate = reduced_rate;

@@ -30,6 +30,8 @@ class AccessPolicy final : public LinkPolicy {
   void set_role(AccessRole role);
   // The payload rate of the video that the flow's sender has, whether or not it sends all of it.
   void set_video_demand(DataRate payload_rate) { video_demand_ = payload_rate; }
+  // Whether its encoder follows the target, so that a lower rate reduces a layer instead of stopping it.
+  void set_adaptive_encoder(bool is_adaptive) { demand_meter_.set_adaptive_encoder(is_adaptive); }
   // The admitted payload rate of its audio.
   void set_audio_demand(DataRate payload_rate) { audio_demand_ = payload_rate; }
   void set_relay_busy(bool is_busy) { repair_.set_relay_busy(is_busy); }
@@ -52,6 +54,9 @@ class AccessPolicy final : public LinkPolicy {
   bool is_standby() const { return role_ == AccessRole::kStandby; }
   AccessRateController& get_controller() const { return last_mile_->controller_; }
   const AccessDemand& get_demand() const { return demand_meter_.get_demand(); }
+  bool adapts_to_fades(Instant now) const {
+    return get_demand().has_adaptive_video() && window_.expects_stalls(now) && !stream_.is_active();
+  }
   void decide_rate(const LinkSummary& summary, RateDecision& decision);
   DataRate get_window_rate() const;
   DataRate get_video_share(DataRate media_rate) const;

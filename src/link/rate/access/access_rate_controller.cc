@@ -27,6 +27,9 @@ constexpr double kUnlimitedHeadroom = 2.5;
 constexpr Duration kLimitLifetime = 8s;
 // While video flows, pulses stop at this share of the ceiling, since one that meets a fade delays audio.
 constexpr double kMaxProbedCeilingShare = 0.6;
+// Without a queue, the capacity follows this multiple of the fade ceiling, and grows by at most the second per second.
+constexpr double kFadeCeilingHeadroom = 1.2;
+constexpr double kMaxCapacityGrowth = 3;
 
 }  // namespace
 
@@ -57,6 +60,7 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
     set_measured_capacity(now, may_have_idled ? std::max(*capacity, recent_rate_) : *capacity);
     limiter_.record_capacity(now, *capacity);
   }
+  update_ceilings(measurement);
   // A policer needs pacing even if its limit is above every rate so far.
   const bool starts_pacing = !is_limited_ && !limiter_.is_testing() && limiter_.is_policed(now);
   if (const std::optional<DataRate> limit = limiter_.get_confirmed_limit();
@@ -65,12 +69,24 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
     is_limited_ = true;
   }
 
-  ceiling_.update_rate(measurement, queue_);
-  is_limited_ = is_limited_ || ceiling_.get_rate() < demand.get_total_rate();
+  is_limited_ = is_limited_ || get_ceiling() < demand.get_total_rate();
 
   // A pulse is too short for its queue to stand.
   if (prober_.finish_pulse(now, feedback.send_time, capacity_))
     is_limited_ = is_limited_ || history.get_queue_delay() > kMaxIdleTime + 3 * history.get_jitter();
+}
+
+void AccessRateController::update_ceilings(const AccessMeasurement& measurement) {
+  if (!measurement.history.detects_fades()) {
+    fade_ceiling_ = {};
+    return ceiling_.update_rate(measurement, queue_);
+  }
+  ceiling_ = {};
+  fade_ceiling_.update_rate(measurement, queue_);
+  if (measurement.span || fade_ceiling_.get_rate() == kMaxAccessCapacity) return;
+  const DataRate rate = std::min(fade_ceiling_.get_rate(), measurement.demand.get_used_rate() * kMaxUntestedGain);
+  const double max_gain = 1 + kMaxCapacityGrowth * to_seconds(measurement.elapsed);
+  capacity_ = std::max(capacity_, std::min(rate * kFadeCeilingHeadroom, capacity_ * max_gain));
 }
 
 void AccessRateController::set_measured_capacity(Instant now, DataRate capacity) {
@@ -106,6 +122,8 @@ void AccessRateController::update_probing(Instant now, const AccessDemand& deman
     return;
   }
   if (capacity_ * kAudioHeadroom > limiter_.get_limit().value_or(kMaxAccessCapacity)) return;
+  // Video that follows that ceiling tests the link itself. A pulse that meets a fade would make audio late.
+  if (fade_ceiling_.get_rate() < kMaxAccessCapacity && demand.has_video()) return;
   goal = std::min(goal, ceiling_.get_rate() * (demand.has_video() ? kMaxProbedCeilingShare : 1 / kUtilization));
   if (capacity_ >= goal) return;
   const bool is_urgent = capacity_ < (demand.video_rate > DataRate() ? needed_rate : demand.essential_rate);
@@ -121,7 +139,7 @@ std::optional<DataRate> AccessRateController::get_capacity() const {
 
 std::optional<DataRate> AccessRateController::get_media_rate() const {
   if (!is_limited_) return std::nullopt;
-  return std::min(capacity_ * kUtilization, ceiling_.get_rate());
+  return std::min(capacity_ * kUtilization, get_ceiling());
 }
 
 }  // namespace wovenline

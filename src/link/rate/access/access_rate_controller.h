@@ -2,6 +2,7 @@
 #pragma once
 
 #include "link/rate/access/access_prober.h"
+#include "link/rate/access/fade_ceiling.h"
 #include "link/rate/access/overload_limiter.h"
 #include "link/rate/access/rate_ceiling.h"
 
@@ -39,11 +40,15 @@ class AccessRateController {
   // Whether the bottleneck drops a burst instead of queueing it, and whether it has no queue at all.
   bool has_short_queue(Instant now) const { return limiter_.has_overflowed(now) && !limiter_.counts_packets(); }
   bool is_policed(Instant now) const { return get_capacity() && limiter_.is_policed(now); }
+  // Only ever true for an adaptive encoder on a stalling link.
+  bool has_deep_fades(Instant now) const { return fade_ceiling_.has_deep_fades(now); }
   bool has_lost_burst(Instant now) const { return limiter_.has_lost_burst(now); }
   bool counts_packets() const { return limiter_.counts_packets(); }
   double get_random_loss_fraction() const { return limiter_.get_random_loss_fraction(); }
 
  private:
+  void update_ceilings(const AccessMeasurement& measurement);
+  DataRate get_ceiling() const { return std::min(ceiling_.get_rate(), fade_ceiling_.get_rate()); }
   void set_measured_capacity(Instant now, DataRate capacity);
 
   DataRate capacity_;
@@ -55,7 +60,9 @@ class AccessRateController {
   Instant update_time_ = kDistantPast;
   QueueClassifier queue_;
   OverloadLimiter limiter_;
+  // At most one of these is active.
   RateCeiling ceiling_;
+  FadeCeiling fade_ceiling_;
   AccessProber prober_;
 };
 

@@ -9,21 +9,34 @@ constexpr Duration kPeakInterval = 330ms;
 constexpr size_t kMinPeakCount = 3;
 // All video waits while an acknowledgement is this much later than usual.
 constexpr Duration kMaxLateness = 30ms;
-// Feedback that is this much later shows a stall. A link with two separate stalls in the last 30 s is expected to stall
-// again, as radio links do.
-constexpr Duration kMinStallDelay = 65ms;
+// A link with two separate stalls in the last 30 s is expected to stall again, as radio links do.
 constexpr Duration kMinStallSpacing = 1s;
 constexpr Duration kStallMemory = 30s;
-// Its video continues within the window while acknowledgements keep coming up to this much later.
-constexpr Duration kMaxStallDelay = 120ms;
-// While its own direction has less queue than the first, the delay of the other one widens the window by up to the
-// second. Otherwise each stall would freeze the video of both.
-constexpr Duration kMaxClearDelay = 35ms;
+// With more loss, a lost acknowledgement explains slightly late feedback, and only a one-way delay shows a stall.
+constexpr double kMaxLosslessFraction = 0.002;
+
+struct StallLimits {
+  // Feedback that is this much later than usual shows a stall.
+  Duration min_stall_delay;
+  // On a stalling link, this replaces kMaxLateness.
+  Duration max_lateness;
+  // Its video continues within the window while acknowledgements keep coming up to this much later.
+  Duration max_stall_delay;
+  // While its own direction has less queue, the delay of the other one widens the window by up to kMaxReverseDelay.
+  // Otherwise each stall would freeze the video of both.
+  Duration max_clear_delay;
+  // The mean wait of an acknowledgement for an audio packet, with its jitter.
+  Duration usual_silence;
+};
+// A false detection or a small window costs an adaptive encoder a little rate, and any other a layer.
+constexpr StallLimits kFixedRateLimits{65ms, kMaxLateness, 120ms, 35ms, 20ms};
+constexpr StallLimits kAdaptiveLimits{23ms, 18ms, 80ms, 16ms, 32ms};
 constexpr Duration kMaxReverseDelay = 250ms;
+// For adaptive video, the window of a stalling link falls to zero while the queue grows by the second from the first.
+constexpr Duration kMaxFullWindowDelay = 40ms;
+constexpr Duration kWindowReductionRange = 110ms;
 // The window of any other link has room for key frames.
 constexpr double kSteadyWindowGain = 1.2;
-// The mean wait of an acknowledgement for an audio packet, with its jitter.
-constexpr Duration kUsualSilence = 20ms;
 // The window holds the mean rate for the usual feedback delay, and that of the upper layers for this much less.
 constexpr Duration kUpperLayerMargin = 8ms;
 // On a very short path, a smaller window would wait for each delayed acknowledgement.
@@ -37,6 +50,10 @@ constexpr double kInitialWindowBytes = 2200;
 constexpr double kInitialWindowGain = 0.4;
 // More than waits for a call's first connection. Such a frame would expire in the first window on any link.
 constexpr uint32_t kMaxInitialBacklogBytes = 180'000;
+
+const StallLimits& get_stall_limits(bool has_adaptive_video) {
+  return has_adaptive_video ? kAdaptiveLimits : kFixedRateLimits;
+}
 
 uint32_t to_window_size(double byte_count) {
   return static_cast<uint32_t>(std::clamp<double>(byte_count, 0, UINT32_MAX - 1));
@@ -70,31 +87,45 @@ Duration AccessWindow::get_usual_delay(Duration round_trip_time) const {
 }
 
 Duration AccessWindow::estimate_reverse_delay(const LinkSummary& summary, Duration usual_delay) const {
-  if (queue_delay_ >= kMaxClearDelay) return 0us;
-  const Duration silence = std::max(summary.now - summary.last_receive_time - kUsualSilence, kUsualSilence);
+  const StallLimits& limits = get_stall_limits(has_adaptive_video_);
+  if (queue_delay_ >= limits.max_clear_delay) return 0us;
+  const Duration silence =
+      std::max(summary.now - summary.last_receive_time - limits.usual_silence, limits.usual_silence);
   return std::clamp(latest_delay_ - queue_delay_ - usual_delay + silence, 0us, kMaxReverseDelay);
 }
 
 bool AccessWindow::expects_stalls(Instant now) const { return now - previous_stall_end_time_ < kStallMemory; }
 
+void AccessWindow::detect_stall(const LinkSummary& summary, Duration usual_delay) {
+  const bool may_be_loss = summary.loss.get_loss_fraction() > kMaxLosslessFraction &&
+                           queue_delay_ - shared_delay_ < kAdaptiveLimits.min_stall_delay;
+  const Duration min_delay = get_stall_limits(has_adaptive_video_ && !may_be_loss).min_stall_delay;
+  if (latest_delay_ > usual_delay + min_delay && peak_delays_[kMinPeakCount] > 0us) is_stalled_ = true;
+  if (latest_delay_ < usual_delay && std::exchange(is_stalled_, false) &&
+      summary.now - stall_end_time_ > kMinStallSpacing)
+    previous_stall_end_time_ = std::exchange(stall_end_time_, summary.now);
+}
+
 void AccessWindow::limit_decision(const LinkSummary& summary, DataRate media_rate, RateDecision& decision) {
   const Duration usual_delay = get_usual_delay(summary.round_trip.get_minimum());
   lateness_ = summary.now - std::min(summary.oldest_unacknowledged_time, summary.now) - usual_delay;
   if (lateness_ > kMaxLateness) late_time_ = summary.now;
-  if (latest_delay_ > usual_delay + kMinStallDelay && peak_delays_[kMinPeakCount] > 0us) is_stalled_ = true;
-  if (latest_delay_ < usual_delay && std::exchange(is_stalled_, false) &&
-      summary.now - stall_end_time_ > kMinStallSpacing)
-    previous_stall_end_time_ = std::exchange(stall_end_time_, summary.now);
+  detect_stall(summary, usual_delay);
+  const StallLimits& limits = get_stall_limits(has_adaptive_video_);
   const bool is_steady = !expects_stalls(summary.now);
   if (is_steady) media_rate = media_rate * kSteadyWindowGain;
   reverse_delay_ = is_steady ? 0us : estimate_reverse_delay(summary, usual_delay);
-  const Duration max_extension = is_steady ? 0us : kMaxStallDelay + reverse_delay_;
-  decision.max_unacknowledged_time = std::clamp(latest_delay_, usual_delay, usual_delay + max_extension) + kMaxLateness;
+  const Duration max_extension = is_steady ? 0us : limits.max_stall_delay + reverse_delay_;
+  decision.max_unacknowledged_time = std::clamp(latest_delay_, usual_delay, usual_delay + max_extension) +
+                                     (is_steady ? kMaxLateness : limits.max_lateness);
 
   // What misses a batch waits a whole further one, so the batched part of the delay gets room for a key frame.
   const Duration batching_delay = std::max(usual_delay - summary.round_trip.get_minimum() - 3 * kMaxAckDelay, 0us);
   const Duration window_time = std::max(usual_delay + batching_delay / 2, kMinWindowTime);
-  decision.video_window_bytes = to_window_size(media_rate.get_bytes_in(window_time + reverse_delay_));
+  const bool follows_queue = !is_steady && has_adaptive_video_ && shared_delay_ == 0us;
+  const Duration excess_delay = follows_queue ? std::max(queue_delay_ - kMaxFullWindowDelay, 0us) : 0us;
+  const double gain = 1 - to_seconds(excess_delay) / to_seconds(kWindowReductionRange);
+  decision.video_window_bytes = to_window_size(media_rate.get_bytes_in(window_time + reverse_delay_) * gain);
   decision.window_bytes = to_window_size(media_rate.get_bytes_in(window_time - kUpperLayerMargin));
   // The backlog of a stall is no key frame, and would fill the queue that may have caused the stall.
   decision.max_window_backlog_bytes = summary.now - late_time_ < kBacklogLifetime || !is_steady

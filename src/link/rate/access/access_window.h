@@ -15,6 +15,8 @@ class AccessWindow {
   void limit_decision(const LinkSummary& summary, DataRate media_rate, RateDecision& decision);
   // A call's first link starts with a small window. A failover continues at the rate that the last mile has carried.
   void set_call_start(bool starts_call) { starts_call_ = starts_call; }
+  // See AccessDemand::has_adaptive_video.
+  void set_adaptive_video(bool is_adaptive) { has_adaptive_video_ = is_adaptive; }
   // How much later than usual the next acknowledgement is, as of limit_decision. It may be negative.
   Duration get_lateness() const { return lateness_; }
   // The part of that which the other direction probably causes.
@@ -23,6 +25,7 @@ class AccessWindow {
   bool expects_stalls(Instant now) const;
 
  private:
+  void detect_stall(const LinkSummary& summary, Duration usual_delay);
   Duration get_usual_delay(Duration round_trip_time) const;
   Duration estimate_reverse_delay(const LinkSummary& summary, Duration usual_delay) const;
 
@@ -42,6 +45,7 @@ class AccessWindow {
   Instant previous_stall_end_time_ = kDistantPast;
   bool is_stalled_ = false;
   bool starts_call_ = false;
+  bool has_adaptive_video_ = false;
 };
 
 }  // namespace wovenline

@@ -10,6 +10,7 @@ constexpr Duration kMinimumWindow = 5s;
 // A queue stands once all arrivals of three frame intervals have had this much delay beyond the jitter.
 constexpr Duration kMinQueueDelay = 7ms;
 constexpr Duration kMinSpanDuration = 90ms;
+constexpr Duration kMinFadeSpanDuration = 40ms;
 // Beyond the jitter.
 constexpr Duration kMinDelayGrowth = 8ms;
 // Keeps the error from 25 ms of jitter near a twentieth. The count is that of a 15 Mbit/s call.
@@ -113,6 +114,10 @@ void DeliveryHistory::finish_burst() {
   if (burst_bytes_ >= kMinLinkRateBytes) link_rate_ = DataRate::from_bytes_per_second(burst_bytes_ / burst_duration_s_);
 }
 
+Duration DeliveryHistory::get_min_span_duration() const {
+  return detects_fades_ ? kMinFadeSpanDuration : kMinSpanDuration;
+}
+
 void DeliveryHistory::update_standing_delay() {
   standing_delay_ = Duration::max();
   for (uint64_t index = deliveries_.get_end_index() - 1; deliveries_.contains(index); --index) {
@@ -120,7 +125,7 @@ void DeliveryHistory::update_standing_delay() {
       standing_delay_ = delay;
       standing_size_ = deliveries_[index].size;
     }
-    if (get_newest().arrival_time - deliveries_[index].arrival_time >= kMinSpanDuration) break;
+    if (get_newest().arrival_time - deliveries_[index].arrival_time >= get_min_span_duration()) break;
   }
 }
 
@@ -135,7 +140,7 @@ std::optional<QueuedSpan> DeliveryHistory::find_queued_span(Instant min_send_tim
   const DatagramDelivery& first = deliveries_[index];
   const DatagramDelivery& last = get_newest();
   const Duration duration = last.arrival_time - first.arrival_time;
-  if (duration < kMinSpanDuration) return std::nullopt;
+  if (duration < get_min_span_duration()) return std::nullopt;
 
   // So few datagrams may have met this much random loss.
   const auto datagram_count = static_cast<double>(deliveries_.get_end_index() - index);

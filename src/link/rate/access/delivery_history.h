@@ -30,6 +30,9 @@ class DeliveryHistory {
   void add_deliveries(std::span<const DatagramDelivery> deliveries);
   // What the caller's other links sent through the same bottleneck counts in QueuedSpan::throughput.
   void record_external_bytes(Instant now, size_t size);
+  // While set, a queue counts as standing sooner, at the price of false detections.
+  void set_detects_fades(bool detects_fades) { detects_fades_ = detects_fades; }
+  bool detects_fades() const { return detects_fades_; }
 
   bool empty() const { return deliveries_.empty(); }
   // These two need a delivery.
@@ -55,6 +58,7 @@ class DeliveryHistory {
   }
   // The jitter of a radio link rises as its capacity fades, which must not hide the fade.
   Duration get_lasting_jitter() const { return std::min(jitter_, min_jitter_.get_minimum()); }
+  Duration get_min_span_duration() const;
   void fit_own_share(uint64_t first_index, QueuedSpan& span) const;
   DataRate compute_sustained_rate(uint64_t last_index, double random_loss_fraction) const;
   void update_jitter(const DatagramDelivery& delivery);
@@ -68,6 +72,7 @@ class DeliveryHistory {
   Duration standing_delay_{};
   // Of the datagram that had standing_delay_, which includes its transmission.
   uint16_t standing_size_ = 0;
+  bool detects_fades_ = false;
   size_t new_delivery_count_ = 0;
 
   Duration jitter_{};
