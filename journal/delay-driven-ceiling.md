@@ -1,6 +1,6 @@
 # A ceiling that follows the mean queue delay
 
-**Not in the product.** `experiments/delay_driven_ceiling.patch` applies to 7a01a6b3. It has a third of the bad windows on radio links, but costs video on steady ones,
+**The product has [part of this](#what-went-into-the-product).** `experiments/delay_driven_ceiling.patch` applies to 7a01a6b3. It has a third of the bad windows on radio links, but costs video on steady ones,
 and fails eight unit tests. Its slow tests were not run. All figures are simulated.
 
 ## Problem
@@ -61,3 +61,37 @@ A wrong guess: we blamed slow detection of the encoder for a loss of 1.6 points.
 
 After 2 s of 70% loss, under 90% of video returned in time on 6 of 12 seeds. On three, runs of random loss passed for a limit on packets. The product's detector now requires
 under 25% of loss between outages. On the others, the loss ends during the first round of a test, which then confirms a policer. That is not fixed.
+
+## What went into the product
+
+The product has this ceiling as `FadeCeiling`, with the smaller window and the shorter span, but only on a stalling link whose encoder has been seen to follow its target.
+All other links keep `RateCeiling` and their former constants, so no existing test changed. *Hard* is four calls on each of lte1, lte3, umts2, weak1 and weak2, as means of three or four seeds;
+its bad windows vary by about 0.4 points. *Steady* is 600 kbit/s, and *jitter* a varying 900 kbit/s with 24 ms of jitter and 2% loss.
+
+| Variant | Hard: bad windows, % | video0 in kbit/s: hard; steady; jitter |
+|---|---|---|
+| Before | 5.4 | 218; 294; 241 |
+| The patch's rules on stalling links only | 1.9 | 222; 247; 101 |
+| That without the new ceiling | 3.1 | 212; 283; 203 |
+| That with the former stall threshold of 65 ms | 3.3 | 222; 294; 150 |
+| That with congestion from 25 ms of queue, not 12 | 3.1 | 237; 294; 245 |
+| The same with the former window constants | 4.0 | 238 |
+| From 12 ms only after a datagram has waited 70, 100 or 150 ms (now 80) | 2.2, 2.4, 3.0 | At 100 ms: 226; 294; 245 |
+| With 80 ms, and an encoder that counts as fixed-rate until it shows otherwise | 3.2, against 2.6 | 224 |
+
+- The loss in `cellular` came from fixed-rate encoders that counted as adaptive at first: fitting video was 86%, against 91% before. So the default is now the reverse, although it costs audio early in a call.
+  Half of the required saving gave 2.8% on the hard set, and misjudged more encoders.
+- The steeper target (`kFadeReductionGain`) lowers bad windows on weak1 and weak2 from 2.9 to 1.6% (14 seeds; 7.1% before). It cost 11% of video1 on a link with batches and jitter, so it too needs a deep fade.
+- Not dropping audio on a stalling link, a lower minimum rate of video and earlier trials had no clear effect, and are left out. Removing `RateCeiling` had none in 21 cases of `cellular` either, which is too few to decide.
+
+| Result | Before | After |
+|---|---|---|
+| `real_links`, seeds 41011 to 41013: bad windows, %; longest gap, ms | 2.1; 984 | 1.2; 489 |
+| Its decodable and frozen video0, %; layers, kbit/s | 97.0; 3.5; 251, 266 | 97.4; 3.0; 253, 264 |
+| Scorecard, 20 cases from 410001. `radio`: breaches; settled bad windows, %; fitting video, % | 3; 1.94; 87.2 | 1; 0.83; 88.9 |
+| `cellular`: the same | 0; 0.14; 92.3 | **1; 0.56; 90.0** |
+| `packet_queue`: bad windows, % | 3.42 | 3.32 |
+| Jitter, seeds 11 to 13: video0, kbit/s; decodable, % | 255; 95.0 | **224**; 98.1 |
+
+"After" includes [the new loss tests](access-loss-tests.md). With adaptation disabled, `cellular` has the same audio and 90.4% of video. All its bad windows are in case 410020, which on eight
+other seeds has 6.3% before and 7.6% after, and a worst flow of 97.6 and 97.7%. The goal of 0.5% in `real_links` is missed, and `radio` and `packet_queue` stay below the required level.
