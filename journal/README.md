@@ -145,6 +145,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [Comparing whole calls with direct WebRTC](call-quality-benchmark.md)
 - [Fuzzing behind the authentication, and what CI checks](fuzzing-and-ci.md)
 - [Independent checks of the promises](independent-check.md)
+- [Faults against the last changes of 0.3.0](faults-against-the-last-changes.md)
 - [Trial as a new user](new-user-trial.md)
 - [Measurements for release 0.3.0](results-of-0.3.md)
 - [Measurements for release 0.2.0](release-measurements.md)
