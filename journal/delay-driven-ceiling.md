@@ -95,3 +95,8 @@ its bad windows vary by about 0.4 points. *Steady* is 600 kbit/s, and *jitter* a
 
 "After" includes [the new loss tests](access-loss-tests.md). With adaptation disabled, `cellular` has the same audio and 90.4% of video. All its bad windows are in case 410020, which on eight
 other seeds has 6.3% before and 7.6% after, and a worst flow of 97.6 and 97.7%. The goal of 0.5% in `real_links` is missed, and `radio` and `packet_queue` stay below the required level.
+
+`real_links_outages`, seeds 41011 and 41012, has 30.3% bad windows and 83.8% of decodable video0, against 30.7 and 82.7% before. Of 300 seeds of the fault search from 77000001, none breaks a promise, against one before.
+
+A fixed-rate encoder can still count as adaptive. In `cellular` case 410002, on six seeds, decodable video0 is 51%, against 59% with adaptation disabled and 64% before. We guessed that frames which
+the SDK drops count as savings, but counting them gave only 53%, so that change is left out.
