@@ -85,6 +85,19 @@ TEST_F(TwoNetworksTest, SilentFailureAndReturnOfTheFirstNetworkLoseNoAudio) {
   EXPECT_EQ(get_statistics().failover_count, 0);
 }
 
+// The other network may be too narrow for the backlog of all layers.
+TEST_F(TwoNetworksTest, OnlyTheBaseLayerIsSentAgainOnTheOtherNetwork) {
+  caller_.payload_sizes = peer_.payload_sizes = {120, 600, 600};
+  mesh_.run_for(3s);
+  const size_t index = to_index(Layer::kVideo1);
+  const std::array first_indexes{caller_.offered_counts[index], peer_.offered_counts[index]};
+  is_first_network_up_ = false;
+  EXPECT_EQ(count_lost_packets(Layer::kVideo0, 1s), 0);
+  EXPECT_FALSE(peer_.deliveries[index].contains(first_indexes[0] + 1));
+  EXPECT_FALSE(caller_.deliveries[index].contains(first_indexes[1] + 1));
+  EXPECT_EQ(count_lost_packets(Layer::kVideo1, 1s), 0);
+}
+
 TEST_F(TwoNetworksTest, RemovingANetworkLosesNoVideo) {
   caller_.client->remove_network(mesh_.get_time(), 0);
   EXPECT_EQ(count_lost_packets(Layer::kVideo0, 4s), 0);

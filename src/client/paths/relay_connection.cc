@@ -267,8 +267,10 @@ bool RelayConnection::send_packet(const Packet& packet, const MessageOptions& op
 }
 
 void RelayConnection::hand_over_video(const RelayConnection& successor) {
-  // The backlog of all layers would delay the audio on a limited link.
-  const bool is_limited = successor.get_last_mile().get_capacity().has_value();
+  // The backlog of all layers would delay the audio on a limited link. A network that has not carried the video has
+  // shown no limit yet, and a metered one is usually cellular.
+  const bool is_limited = successor.get_last_mile().get_capacity().has_value() || &successor.network_ != &network_ ||
+                          successor.network_.config.is_metered;
   link_->hand_over_unacknowledged(context_.now, [&](Bytes message, const MessageOptions& options) {
     const std::optional<Packet> packet = compressor_.expand_sent_packet(message);
     if (packet && (is_limited ? packet->header.stream == Stream::kVideo0 : is_video(packet->header.stream)))

@@ -28,7 +28,9 @@ void CallerSession::apply_role(CallerLink& link, const CallerHeartbeat& heartbea
   if (!needs_audio && !needs_video) return;
   former_link.link_.visit_unacknowledged(worker_.now, [&](Bytes message, const MessageOptions& options) {
     std::optional<Packet> packet = former_link.compressor_.expand_sent_packet(message);
-    if (packet && (is_video(packet->header.stream) ? needs_video : needs_audio))
+    // link may be on a narrower network, where the backlog of the upper layers would delay the audio.
+    if (packet &&
+        (is_video(packet->header.stream) ? needs_video && packet->header.stream == Stream::kVideo0 : needs_audio))
       link.send_compressed_packet(*packet, options);
   });
 }
