@@ -30,6 +30,9 @@ void CandidatePairTable::update_plan(Instant now, const PathList& paths, const A
         std::ranges::min(paths, {}, [](const AccessPath* path) { return std::pair(!path->is_valid(), path->cost); });
     select_candidate({best, &routes_.find_or_add_row(best->relay, plan_.selected.egress)});
   }
+  // The ingress reports the loss of its route a round trip before the peer's receipts do.
+  if (!selected_.path->has_route && selected_.route->ingress != selected_.route->egress)
+    selected_.route->validator.record_doubt(now);
   outage_start_time_ = selected_.route->validator.is_valid() ? kNever : std::min(outage_start_time_, now);
   // Each step overrides the plan of the one before it.
   run_trials();
@@ -130,8 +133,10 @@ void CandidatePairTable::recover_route() {
   // Such a link may cross the trunk's bottleneck, where nothing sheds it, or its cut, which it would flood afterwards.
   std::erase_if(candidates, [this](const Candidate& candidate) {
     const AccessPath& path = *candidate.path;
-    const bool may_be_cut = path.acknowledged_time + 2 * kMaxJitter < outage_start_time_;
-    return path.is_remote && &path != selected_.path &&
+    // Evidence for another route from an ingress without routes is outdated.
+    if (&path == selected_.path) return !path.has_route && candidate.route->ingress != candidate.route->egress;
+    const bool may_be_cut = selected_.path->has_route && path.acknowledged_time + 2 * kMaxJitter < outage_start_time_;
+    return path.is_remote &&
            (may_be_cut || (conditions_.is_mesh_congested && path.shares_bottleneck(conditions_.is_route_narrow)));
   });
   if (conditions_.is_starved_of_cpu) {
@@ -141,9 +146,11 @@ void CandidatePairTable::recover_route() {
     }
     return;
   }
+  const Duration selected_delay = selected_.route->validator.get_estimate().delay;
+  const bool is_near_deadline = selected_delay > kMaxSafeDelay;
   // A route that has returned from a cut loses much until its backlog has drained, which a bypass would prevent.
   if (conditions_.scope == RecoveryScope::kNone && conditions_.is_mesh_congested && selected_.route->has_receipt &&
-      !conditions_.is_route_narrow)
+      !conditions_.is_route_narrow && !is_near_deadline)
     return;
   // A trial of another link to the same relay tests whether the fault is the route's at all.
   if (candidates.empty() || plan_.is_duplicate_exempt) return;
@@ -162,11 +169,12 @@ void CandidatePairTable::recover_route() {
                       route->validator.get_estimate().delay > kMaxSafeDelay, get_cost(candidate));
   });
   const bool is_full_scope = conditions_.scope == RecoveryScope::kFull;
+  const bool restores_slack =
+      is_near_deadline && best.route->validator.get_estimate().delay + kMaxJitter < selected_delay;
   // A pair that carries the audio keeps it when the scope ends. A route that sheds would still pass reports.
-  const bool takes_trunk = !best.path->is_remote && best.route->ingress != best.route->egress;
   const bool is_replacement =
       best.is_valid() && (conditions_.scope != RecoveryScope::kNone || !conditions_.is_degraded ||
-                          replacement.pair == best.get_pair() || (!selected_.route->has_receipt && takes_trunk));
+                          replacement.pair == best.get_pair() || !selected_.route->has_receipt || restores_slack);
   const bool is_only_route = !selected_.path->has_route && is_likely_valid(best);
   if (!is_full_scope && !is_replacement && !is_only_route) return;
   // A new selection has no receipt yet, and the callers of a dead relay would replay their audio to its sibling twice.
@@ -178,7 +186,8 @@ void CandidatePairTable::recover_route() {
   } else {
     plan_.duplicate = best.get_pair();
   }
-  if (is_full_scope && conditions_.is_audio_missing && is_likely_valid(best)) plan_.replay_start_time = kDistantPast;
+  if (is_full_scope && (is_only_route || (conditions_.is_audio_missing && is_likely_valid(best))))
+    plan_.replay_start_time = kDistantPast;
   if (!is_replacement) return;
   plan_.second_egress = best.route->egress;
   replacement_ = replacement.pair == best.get_pair() ? replacement : TimedPair{best.get_pair(), now_};

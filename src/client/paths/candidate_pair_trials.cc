@@ -166,7 +166,11 @@ void CandidatePairTable::continue_trial() {
       motive == Motive::kLink || (current.cost.is_closing && now_ - selection_time_ >= kObservationTime);
   const bool needs_receipt =
       candidate->route != selected_.route && (selected_.is_valid() || replacement_.pair.path_id != 0 || !trusts_links);
-  const bool is_delivering = needs_receipt ? candidate->is_valid() : path.is_valid();
+  // A trial that began on the evidence of the links has no receipt yet when the selected route becomes valid.
+  const bool awaits_receipt = needs_receipt && candidate->route->validator.get_state() == PathState::kProbing &&
+                              trial_->duplicate_start_time != kNever &&
+                              now_ - trial_->duplicate_start_time < kObservationTime;
+  const bool is_delivering = needs_receipt && !awaits_receipt ? candidate->is_valid() : path.is_valid();
   bool has_failed = !is_delivering && (trial_->duplicate_start_time != kNever ||
                                        now_ - trial_->start_time > kLinkTimeouts.failure_timeout);
   if (motive == Motive::kRoute && conditions_.is_route_narrow) plan_.duplicate = trial_->pair;
@@ -185,7 +189,8 @@ void CandidatePairTable::continue_trial() {
     if (path.carrier != current.carrier && path.carrier.network_id == current.carrier.network_id &&
         motive == Motive::kCost)
       duration += 2 * find_or_add_carrier(path.carrier).survival_time;
-    const bool is_complete = now_ - std::max(trial_->duplicate_start_time, path.validator.get_state_time()) >= duration;
+    const bool is_complete =
+        !awaits_receipt && now_ - std::max(trial_->duplicate_start_time, path.validator.get_state_time()) >= duration;
     const bool is_better = is_improvement(*candidate, motive);
     has_failed = !is_better && (is_complete || motive != Motive::kRoute);
     // Few samples show no loss.

@@ -114,12 +114,17 @@ bool PathDialler::covers_relay(const RelayConnection& connection) const {
          (!path.has_link() && connection.get_outage_duration() < kDialTimeout / (is_selected_usable() ? 1 : 2));
 }
 
-// The assigned relay, two in the home region and one outside it, or else any three.
+// The assigned relay, two in the home region and one outside it, or else any three. A caller that has lost its home
+// region keeps relays in two others, so that a second fault needs no search.
 void PathDialler::add_standbys(LocalNetwork& network) {
   InlineVector<const RelayRow*, kMaxContactCount> chosen;
   const auto count_region = [&](std::string_view region) {
     return std::ranges::count_if(chosen, [&](const RelayRow* row) { return row->contact.region == region; });
   };
+  const bool has_lost_home = is_selected_usable() && demand_.selected->get_path().cost.is_outside_home &&
+                             !has_path([](const AccessPath& path) {
+                               return !path.cost.is_outside_home && path.is_valid() && !path.cost.is_closing;
+                             });
   const auto has_vacancy = [&](const RelayRow& relay, bool accepts_any) {
     const std::string& home = context_.get_home_region();
     if (chosen.contains(&relay)) return false;
@@ -129,7 +134,8 @@ void PathDialler::add_standbys(LocalNetwork& network) {
     if (relay.contact.region == home) return count_region(home) < kHomeRelayCount;
     const bool is_searched =
         demand_.is_searching || (demand_.is_recovering && relay.contact.region == context_.ticket.region);
-    return is_searched ? count_region(relay.contact.region) == 0 : count_region(home) == std::ssize(chosen);
+    const ptrdiff_t outside_count = std::ssize(chosen) - count_region(home);
+    return count_region(relay.contact.region) == 0 && (is_searched || outside_count < (has_lost_home ? 2 : 1));
   };
   for (const bool accepts_any : {false, true}) {
     for (const auto& connection : connections_) {
