@@ -33,6 +33,8 @@ struct CallContext {
   Instant excess_audio_time = kDistantPast;
   // Either direction is silent or loses much of its audio.
   bool is_interrupted = false;
+  // See VideoBreaker.
+  bool is_video_suspended = false;
   // See IdleMonitor.
   bool is_idle = false;
   // The call is closed or deleted, or this instance is replaced.

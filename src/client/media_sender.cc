@@ -124,6 +124,7 @@ SendTarget MediaSender::compute_target() {
     if (uplink_rate) limits.rate = std::min(limits.rate.value_or(*uplink_rate), *uplink_rate);
     limits.layer_count = std::min(limits.layer_count, count_carried_layers(primary->get_link()->get_priority_limit()));
   }
+  if (context_.is_video_suspended) limits.rate = DataRate();
   SendTarget target = allocator_.update_target(context_.now, rates_kbit_s, limits);
   target.audio_rate_kbit_s = std::lround(audio_rate.to_kbit_s());
   return target;

@@ -39,6 +39,9 @@ PeerReport ReportSender::build_report() const {
   PeerReport report = start_peer_report(context_, peer_, receiver_, status_);
   report.call_shed = get_primary_service(attachments_).is_call_shed();
   report.downlink_video_limit = get_downlink_service().downlink_video_limit;
+  // The peer also takes a limit of zero to forbid duplicates of its audio, so it is set only against video.
+  if (context_.is_video_suspended && sum_video_rates(peer_.get_report().rates_kbit_s) > DataRate())
+    report.downlink_video_limit = encode_rate_limit(DataRate());
   report.downlink_audio_limit = get_downlink_service().downlink_audio_limit;
   report.rates_kbit_s = media_.get_enabled_rates();
   report.follows_target = media_.has_adaptive_encoder();

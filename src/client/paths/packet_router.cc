@@ -93,6 +93,9 @@ void PacketRouter::run_maintenance() {
   attachments_.update_connections(demand);
   conditions_ = recovery_.get_conditions();
   update_plan();
+  if (const RelayConnection* primary = attachments_.get_primary())
+    video_breaker_.update_state(context_.now, primary->get_path(), conditions_.is_degraded);
+  context_.is_video_suspended = video_breaker_.is_video_suspended(context_.now);
   check_forwarding();
 }
 

@@ -3,6 +3,7 @@
 
 #include "client/paths/audio_history.h"
 #include "client/paths/recovery_monitor.h"
+#include "client/paths/video_breaker.h"
 
 namespace wovenline {
 
@@ -46,6 +47,7 @@ class PacketRouter {
   CallConditions conditions_;
   CandidatePairTable table_;
   AudioHistory history_;
+  VideoBreaker video_breaker_;
   // As of the last poll.
   bool was_in_doubt_ = false;
   PathId down_path_id_ = 0;
