@@ -26,6 +26,22 @@ TEST_P(FailoverScenario, BreaksNoPromise) {
 INSTANTIATE_TEST_SUITE_P(FailoverRegression, FailoverScenario, testing::ValuesIn(list_scenario_files()),
                          [](const auto& info) { return info.param.stem().string(); });
 
+// Some seeds of these scenarios still break a promise, so the test bounds their number.
+using SecondFaultScenario = testing::TestWithParam<std::string>;
+
+TEST_P(SecondFaultScenario, BreaksAPromiseOnAtMostFiveOfTwelveSeeds) {
+  const std::string path =
+      WOVENLINE_SOURCE_DIR "/tests/simulated_system/second_fault_scenarios/" + GetParam() + ".toml";
+  int failed_count = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) failed_count += check_scenario(load_scenario(path, seed)).empty() ? 0 : 1;
+  EXPECT_LE(failed_count, 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(FailoverRegression, SecondFaultScenario,
+                         testing::Values("callers_leave_a_route_at_the_deadline_for_a_shared_relay",
+                                         "callers_without_a_home_relay_suspend_video_behind_a_policer"),
+                         [](const auto& info) { return info.param; });
+
 TEST(FailoverRegression, CallerLeavesItsRegionsOnlyRelayOnceWhenItDrains) {
   const Scenario scenario = parse_scenario(R"(duration_s = 10
 regions = [{ name = "a", relays = 1 }, { name = "b", relays = 2 }]

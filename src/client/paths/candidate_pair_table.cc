@@ -169,12 +169,18 @@ void CandidatePairTable::recover_route() {
                       route->validator.get_estimate().delay > kMaxSafeDelay, get_cost(candidate));
   });
   const bool is_full_scope = conditions_.scope == RecoveryScope::kFull;
+  // A link between regions may cross the trunk's bottleneck, and still pass probes. The peer lists no relay behind one.
+  const bool avoids_bottleneck =
+      best.path->is_remote
+          ? !selected_.path->is_remote && has_audio(best) && best.path->get_link_delay() <= kMaxLinkDelay
+          : best.route->ingress != best.route->egress || egresses_.contains(best.route->egress);
   const bool restores_slack =
       is_near_deadline && best.route->validator.get_estimate().delay + kMaxJitter < selected_delay;
   // A pair that carries the audio keeps it when the scope ends. A route that sheds would still pass reports.
   const bool is_replacement =
-      best.is_valid() && (conditions_.scope != RecoveryScope::kNone || !conditions_.is_degraded ||
-                          replacement.pair == best.get_pair() || !selected_.route->has_receipt || restores_slack);
+      best.is_valid() &&
+      (conditions_.scope != RecoveryScope::kNone || !conditions_.is_degraded || replacement.pair == best.get_pair() ||
+       (!selected_.route->has_receipt && avoids_bottleneck) || restores_slack);
   const bool is_only_route = !selected_.path->has_route && is_likely_valid(best);
   if (!is_full_scope && !is_replacement && !is_only_route) return;
   // A new selection has no receipt yet, and the callers of a dead relay would replay their audio to its sibling twice.
