@@ -166,8 +166,7 @@ TEST_F(RelayDialTest, FallbackOnAVeryLongLinkTakesUnderASecond) {
   mesh_.run_for(kRoundTripTime / 2 + 1ms);
   const size_t delivery_count = caller_->deliveries[0].size();
   mesh_.run_for(1s);
-  report_expected_failure(caller_->deliveries[0].size() == delivery_count,
-                          "four round trips of 300 ms exceed a second");
+  EXPECT_GT(caller_->deliveries[0].size(), delivery_count);
   mesh_.run_for(1s);
   EXPECT_EQ(measure_received_audio(1s), 1);
 }
@@ -249,8 +248,7 @@ TEST_F(TlsSearchTest, IsNotPreventedByRepeatedStallsOfAWideLink) {
 TEST_F(TlsSearchTest, IsNotPreventedByLongStallsOfALossyLink) {
   const double share = measure_audio_after_partition(500ms, 500ms);
   ASSERT_GT(share_before_partition_, 0.5);
-  report_expected_failure(share < 0.5,
-                          "long stalls of TCP and a partition leave an audio share of " + std::to_string(share));
+  EXPECT_GE(share, 0.5);
 }
 
 TEST_F(TlsSearchTest, EndsWhileTcpDeliversTheBacklogOfAnOutage) {
@@ -271,9 +269,7 @@ TEST_F(TlsSearchTest, EndsWhileTcpDeliversTheBacklogOfAnOutage) {
   mesh_.run_for(1s);
   EXPECT_EQ(measure_received_audio(2s), 1);
 }
-TEST_F(TlsSearchTest, TakesUnderASecondAtAModerateDistance) {
-  report_expected_failure(measure_search_gap(120ms) >= 1s, "a search over TLS takes five round trips of 120 ms");
-}
+TEST_F(TlsSearchTest, TakesUnderASecondAtAModerateDistance) { EXPECT_LT(measure_search_gap(120ms), 1s); }
 
 TEST_F(TlsSearchTest, TakesUnderASecondToADistantRegion) {
   report_expected_failure(measure_search_gap(160ms) > 1s, "a search over TLS takes five round trips of 160 ms");
@@ -343,7 +339,7 @@ TEST_F(RelayDialTest, FirstMoveToThrottledUdpKeeps98PercentOfAudio) {
   mesh_.run_for(3s);
   ASSERT_EQ(measure_received_audio(1s), 1);
   throttle_udp(20, 200);
-  report_expected_failure(measure_received_audio(5s) < 0.98, "a throttle with a deep bucket shows only in the call");
+  EXPECT_GE(measure_received_audio(5s), 0.98);
 }
 
 TEST_F(RelayDialTest, HeavyLossThatDelaysTlsTooIsNoThrottle) {
