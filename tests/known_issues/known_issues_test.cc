@@ -61,9 +61,6 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml", 11, 3),
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
         std::tuple(
-            "tests/simulated_system/failover_scenarios/caller_bypasses_a_narrow_trunk_through_the_peers_relay.toml", 4,
-            30),
-        std::tuple(
             "tests/simulated_system/failover_scenarios/move_from_a_lossy_path_to_a_narrow_one_loses_no_audio.toml", 19,
             150)),
     [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });
