@@ -72,6 +72,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [One table of paths in place of the relay selector](candidate-pair-table.md)
 - [A silent link: fading radio or dead relay](silent-links.md)
 - [Comparing pairs with unequal evidence](unequal-evidence.md)
+- [A second fault after the loss of a region](second-faults.md)
 - [What failover still misses](expected-failures-failover.md)
 - [Failover: who holds the state, and what to do on long paths](failover.md)
 - [The load that failover puts on a narrow detour](failover-load.md)

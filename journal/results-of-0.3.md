@@ -34,4 +34,4 @@ Not run: the full `world_wide`, the herd and the scale-out on several machines, 
 ## Three changes were withdrawn
 
 `CpuShortage.PacketLimitOfAllHostsCostsVideoAndNoAudio` passes on 0692f96f and fails on efb614e0. The code changes between them are c65e0040 (part of K591), cba7aed3 (K594) and
-3499ae13 (two error messages). They were not bisected, and all three are reverted, so K591 and K594 are open. The builds 01a5c222 and 3cabcbfa above contain them.
+3499ae13 (two error messages). They were not bisected, and all three were reverted. cba7aed3 alone passes that test, and is restored as 13e5a722. The builds 01a5c222 and 3cabcbfa above contain them.
