@@ -51,3 +51,5 @@ leaves a limit that the media fits. Any other result dismisses the signal. Each 
 - Ignoring random loss in a policed link's capacity, a pacing round on a link that is already paced, and other gains for that round had no clear effect.
 - The layer of 150 kbit/s needs about 89% of the 0.3 Mbit/s in datagrams that fit its queue, which is all that media may use.
 - Bursts still cause false limits.
+- `thin_access` breached a promise in 2 of 20 cases from 52001, against none before, with a worst flow of 87.9%. On 20 other seeds, the worse case has 4.6% bad windows against 3.1%, and a worst flow of 95.1% against 93.6%.
+  150 cases from 63001 show no regression: one breach each, and 0.13% of settled bad windows against 0.24%.
