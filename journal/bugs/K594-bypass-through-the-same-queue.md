@@ -27,10 +27,13 @@ The fix is the last row, limited to narrow routes so that other calls keep their
 | Seeds under 99% of audio | 0 | 21 | 4 |
 | Worst, % | 99.8 | 66 | 61 |
 
-## K630, open
+## K630
 
-Seeds 2, 10, 17 and 29 still deliver 61 to 94%. Only seed 2 was examined. No caller moves, and it fails without any bypass too. One direction loses about 0.6 s every few seconds,
-and the call reports `clock_uncertain`, so the deadline proof behind the standing queue is the suspect.
+Seeds 2, 10, 17 and 29 still delivered 61 to 94%, with `clock_uncertain`, although no caller moved. After later changes to trunks, all of seeds 1 to 100 deliver at least 99.5%, and none
+reports that status. No change was aimed at it, and the one that ended it was not isolated. `call_beside_tcp_on_a_long_full_trunk` is now a regression test.
+
+With a delay of 110 ms, one of 12 seeds still shows it (98%; cb43185 has 100% on all). A line for each packet's proven age gave the cause. The trunk opens behind the full queues, so even its
+fastest exchanges are queued, and by unequal amounts. The credit ends at the midpoint of those bounds, which cost one direction 57 ms until a faster exchange came, 10 s later.
+That limit is what keeps a false wall clock harmless on a symmetric path, and a queue that never drains cannot be told from the path's delay. So it stays.
 
 The first test of K594 required 99% of the audio, and so failed for K630. It now checks on the same seeds that neither caller bypasses, and fails without the fix.
-The bound on the audio is the expected failure `call_beside_tcp_on_a_long_full_trunk`.

@@ -24,5 +24,5 @@ Both of those trunks now abstain. The change also exposed a step of 8 ms that on
 ## Left open, by reasoning only
 
 - A region that is false from its first start, and has more relays than a near true one, outvotes it.
-- `WallClockClaim` adds steps and apparent standstills in one sum. If a route change imitates a standstill against a real step, the claim may not cover the time before that step alone.
+- `WallClockClaim` adds steps and apparent standstills in one sum. That was real, and is [fixed](K650-steps-that-trunks-lost.md).
 - A receiver keeps a bound that it has held for 3.9 s, so a baseline that arrives later protects only new calls.

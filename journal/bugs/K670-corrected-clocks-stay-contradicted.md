@@ -19,4 +19,4 @@ withholds the credit, and the status counted that as a contradiction. A round tr
 The new tests found a second false status. When three relays of one region stepped or rebooted, only the single true relay of the other region had a majority of
 contradicted trunks. A trunk now abstains from the status if its neighbour's step or reboot accounts for its result.
 
-**Left.** An error above the trunks' delays enters the vote of the kernels, and a majority of false ones then names the true one.
+**Left.** A majority of false kernels still names a true one, unless [they are distant, and have stepped or rebooted](K650-steps-that-trunks-lost.md).

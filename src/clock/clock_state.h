@@ -24,10 +24,11 @@ struct TrunkClockState {
   BaselineOrigin baseline_origin = BaselineOrigin::kNone;
   // UTC minus the neighbour's clock, by its kernel.
   std::optional<UtcInterval> kernel_report;
+  StepTracker kernel_steps;
 
   auto tie_fields() {
     return std::tuple(field<1>(neighbour), field<2>(remote_clock_id), field<3>(receive_time), field<4>(clock),
-                      field<5>(baseline_origin), field<6>(kernel_report));
+                      field<5>(baseline_origin), field<6>(kernel_report), field<7>(kernel_steps));
   }
 };
 

@@ -68,16 +68,28 @@ void RelayClocks::observe_wall_clock(Instant now, MeshTime wall_time, std::optio
   update_snapshot(now);
 }
 
-void RelayClocks::update_snapshot(Instant now) {
+// A distant kernel that has stepped, or is disputed since its reboot, does not vote against the local one. If it won,
+// the local report would become wide enough to hide its further steps from the trunks.
+std::vector<OffsetInterval> RelayClocks::collect_neighbour_reports(Instant now) const {
+  const std::optional<OffsetInterval> own_report = host_.get_kernel_report(now);
   std::vector<OffsetInterval> reports;
   for (const auto& [neighbour, trunk] : trunks_) {
     const std::optional<OffsetInterval> offset = trunk.clock.get_bounds().get_interval(now);
-    if (offset && trunk.kernel_report && now - trunk.kernel_report->time < kProbeLifetime &&
-        !trunk.clock.has_rate_error()) {
-      reports.push_back(trunk.kernel_report->get_offset_at(now) + *offset);
+    if (!offset || !trunk.kernel_report || now - trunk.kernel_report->time >= kProbeLifetime ||
+        trunk.clock.has_rate_error()) {
+      continue;
     }
+    const OffsetInterval report = trunk.kernel_report->get_offset_at(now) + *offset;
+    const bool is_suspect =
+        !trunk.kernel_steps.get_sum(now).contains(0us) || trunk.remote_dispute == ReportDispute::kSinceBoot;
+    const bool is_distant = offset->get_width() > kMaxSourceExtraWidth;
+    if (!is_suspect || !is_distant || !own_report || own_report->overlaps(report)) reports.push_back(report);
   }
-  host_.select_report(now, std::move(reports));
+  return reports;
+}
+
+void RelayClocks::update_snapshot(Instant now) {
+  host_.select_report(now, collect_neighbour_reports(now));
   snapshot_.reading.time = now;
   snapshot_.reading.report = host_.get_report(now);
   if (!config_.trusts_wall_clock) snapshot_.reading.report.max_error.reset();
@@ -272,6 +284,8 @@ void RelayClocks::add_exchange(Instant now, Trunk& trunk, const ClockProbe& prob
   const bool had_kernel_report = trunk.kernel_report.has_value();
   const std::optional<OffsetInterval> kernel_report =
       to_interval(probe.uses_kernel_report ? probe.reading.report : probe.kernel_report.value_or(WallClockReport{}));
+  if (kernel_report && trunk.kernel_report)
+    trunk.kernel_steps.compare_offsets(now, trunk.kernel_report->get_offset_at(now), *kernel_report);
   trunk.kernel_report.reset();
   // A probe that waited in the socket shows only a part of a standstill.
   if (kernel_report && !trunk.clock.get_bounds().needs_confirmation())

@@ -85,6 +85,7 @@ class RelayClocks {
   void add_reports(Instant now, Trunk& trunk, const WallClockReport& remote_report) const;
   ClockProbe create_probe(Instant now) const;
   ClockProbe create_probe(Instant now, Trunk& trunk);
+  std::vector<OffsetInterval> collect_neighbour_reports(Instant now) const;
   void update_snapshot(Instant now);
   TrunkEvidence collect_evidence(Instant now, const Trunk& trunk) const;
   bool is_neighbour_suspect(const Trunk& trunk) const;

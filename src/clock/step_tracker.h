@@ -35,6 +35,8 @@ class StepTracker {
     add_to_sum(now, distance);
   }
   OffsetInterval get_sum(Instant now) const { return has_step(now) ? sum_ : OffsetInterval{}; }
+  // When the last step was recorded.
+  Instant get_step_time() const { return step_time_; }
 
   auto tie_fields() { return std::tuple(field<2>(step_time_), field<3>(sum_), field<4>(offset_before_steps_)); }
 

@@ -41,9 +41,14 @@ void WallClockClaim::add_exchange(const ClockExchange& exchange, const OffsetBou
   }
   if (std::chrono::abs(previous->get_offset_at(now).get_displacement_to(sample)) <= 2 * kDelayTolerance) return;
   const Duration distance = sample.get_midpoint() - previous->offset.get_midpoint();
-  steps_.add_step(now, OffsetInterval::from_point(-distance).widen_by(kDelayTolerance));
-  has_standstill_ = true;
   if (accepted_) accepted_->offset = accepted_->offset.extend_to(accepted_->offset.shift_by(distance));
+  const OffsetInterval standstill = OffsetInterval::from_point(-distance).widen_by(kDelayTolerance);
+  const OffsetInterval step_sum = steps_.get_sum(now);
+  // Only a later step corrects a standstill, so an earlier one of the same size must not cancel.
+  const bool has_earlier_step = !step_sum.contains(standstill_sum_) && steps_.get_step_time() <= previous->time;
+  if (has_earlier_step && (step_sum + standstill).contains(0us)) return;
+  steps_.add_step(now, standstill);
+  standstill_sum_ -= distance;
 }
 
 void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, const OffsetInterval& earlier_step,
@@ -69,6 +74,7 @@ void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, c
 
   const std::optional<OffsetInterval> claim =
       baseline_ ? cover_baseline(baseline_->delays, offset, measured) : cover_steps(now, offset, measured);
+  if (steps_.get_sum(now) == OffsetInterval{}) standstill_sum_ = {};
   is_report_contradicted_ =
       !claim || !claim->overlaps(offset) || claim->get_width() > offset.get_width() + 2 * kDelayTolerance;
   is_explained_by_route_change_ = baseline_ && matches_route_change(baseline_->delays, offset, measured);
@@ -78,12 +84,20 @@ void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, c
 // A step that both ends take cancels, whatever the time between the two. Until then, either time can be the true one.
 std::optional<OffsetInterval> WallClockClaim::cover_steps(Instant now, const OffsetInterval& reported,
                                                           const OffsetInterval& measured) {
-  const OffsetInterval unstepped = reported - steps_.get_sum(now);
-  const bool is_report_possible = reported.overlaps(measured);
-  has_standstill_ = has_standstill_ && unstepped != reported;
-  if (unstepped.overlaps(measured))
-    return is_report_possible || has_standstill_ ? reported.extend_to(unstepped) : unstepped;
-  if (!is_report_possible) return std::nullopt;
+  const OffsetInterval step_sum = steps_.get_sum(now);
+  std::optional<OffsetInterval> claim;
+  const auto cover_if_possible = [&](const OffsetInterval& offset) {
+    if (offset.overlaps(measured)) claim = claim.value_or(offset).extend_to(offset);
+  };
+  cover_if_possible(reported - step_sum);
+  // Of a step and a standstill, either can be the only fault.
+  const bool has_standstill = standstill_sum_ != 0us && step_sum != OffsetInterval{};
+  if (has_standstill && !step_sum.contains(standstill_sum_)) {
+    cover_if_possible(reported.shift_by(-standstill_sum_));
+    cover_if_possible(reported.shift_by(standstill_sum_) - step_sum);
+  }
+  if (claim) return reported.overlaps(measured) || has_standstill ? claim->extend_to(reported) : *claim;
+  if (!reported.overlaps(measured)) return std::nullopt;
   steps_ = {};
   return reported;
 }

@@ -37,7 +37,9 @@ class WallClockClaim {
   bool is_explained_by_route_change() const { return is_explained_by_route_change_; }
   // Whether the first report is older than kInitialReportTime, so that a later fault of a clock shows as a change.
   bool has_history(Instant now) const { return last_report_ && now - first_report_time_ >= kInitialReportTime; }
-  bool has_local_standstill(Instant now) const { return has_standstill_ && steps_.get_sum(now).min < 0us; }
+  bool has_local_standstill(Instant now) const {
+    return standstill_sum_ < 0us && steps_.get_sum(now) != OffsetInterval{};
+  }
 
   // For the claim that replaces this one after a reboot of either end. current_route is from the last exchanges, if
   // they agree.
@@ -49,7 +51,7 @@ class WallClockClaim {
 
   auto tie_fields() {
     return std::tuple(field<1>(last_report_), field<2>(accepted_), field<3>(steps_), field<4>(baseline_),
-                      field<5>(has_standstill_), field<6>(is_report_contradicted_),
+                      field<5>(standstill_sum_), field<6>(is_report_contradicted_),
                       field<7>(is_explained_by_route_change_));
   }
 
@@ -68,8 +70,8 @@ class WallClockClaim {
   std::optional<RelativeInterval> fast_sample_;
   Instant first_report_time_ = kDistantPast;
   Duration last_round_trip_time_{};
-  // steps_ includes a standstill, which a change of the route can imitate.
-  bool has_standstill_ = false;
+  // The part of steps_ that comes from standstills, which a change of the route can imitate.
+  Duration standstill_sum_{};
   bool is_report_contradicted_ = false;
   bool is_explained_by_route_change_ = false;
 };

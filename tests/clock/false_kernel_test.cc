@@ -174,7 +174,6 @@ TEST_F(FalseKernelTest, RouteChangeDuringARebootLeavesATrueClockUnconfirmed) {
   EXPECT_EQ(get_condition(2), ClockCondition::kContradicted);
 }
 
-// The errors are below the trunks' delays, so the vote of the kernels does not detect them.
 TEST_F(FalseKernelTest, OnlyTheRegionThatSteppedOrRebootedIsReported) {
   add_two_regions(1, 3);
   const auto expect_second_region_reported = [&] {
@@ -186,7 +185,7 @@ TEST_F(FalseKernelTest, OnlyTheRegionThatSteppedOrRebootedIsReported) {
     EXPECT_EQ(get_condition(1), ClockCondition::kHealthy);
   };
   run_calls(10s);
-  for (const Duration error : {30ms, -30ms}) {
+  for (const Duration error : {30ms, -30ms, 300ms, -300ms}) {
     for (const size_t index : {1, 2, 3}) hosts[index].wall_error = error;
     expect_second_region_reported();
     reboot_with_error({1, 2, 3}, error);
@@ -327,6 +326,39 @@ TEST_F(FalseKernelTest, TrunkOpensAfterAStandstillThatOnlyAnotherTrunkHasMeasure
   run_for(10s);
   set_delays_that_hide_error(1, 2, -40ms);
   run_calls(20s);
+}
+
+// The parameters are the step of a wall clock, and the delay that a route change then moves to the forward direction.
+class StepBesideRouteChangeTest : public FalseKernelTest, public testing::WithParamInterface<std::tuple<int, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, StepBesideRouteChangeTest,
+                         testing::Combine(testing::Values(60, -60, 100, -100), testing::Values(60, -60, 140, -140)));
+
+TEST_P(StepBesideRouteChangeTest, RouteChangeThatImitatesAStandstillDoesNotHideAStep) {
+  const auto [step_ms, shift_ms] = GetParam();
+  add_two_regions(1, 1);
+  const Duration forward = step_ms > 0 ? 40ms : 330ms;
+  const Duration earlier_forward = std::clamp<Duration>(forward - shift_ms * 1ms, 5ms, 365ms);
+  set_region_delays(earlier_forward, 370ms - earlier_forward);
+  run_calls(10s);
+  hosts[1].wall_error = step_ms * 1ms;
+  run_calls(5s);
+  set_region_delays(forward, 370ms - forward);
+  run_calls(15s);
+}
+
+TEST_F(FalseKernelTest, DistantMajorityThatStepsTwiceDoesNotOutvoteATrueKernel) {
+  add_two_regions(1, 2);
+  set_region_delays(340ms, 70ms);
+  run_calls(8s);
+  for (const Duration error : {270ms, -65ms}) {
+    hosts[1].wall_error = hosts[2].wall_error = error;
+    run_calls(6s);
+    EXPECT_TRUE(hosts[0].clocks->get_snapshot().is_precise());
+    restart_relay(0);
+    run_calls(3s);
+    EXPECT_TRUE(hosts[0].clocks->get_snapshot().is_precise());
+  }
 }
 
 TEST_F(FalseKernelTest, NewTrunkHasCreditAfterATrueRebootThatMostBaselinesConfirm) {
