@@ -1,13 +1,13 @@
 # Expected failures of trunks, herds and audio overload
 
-**No budget proves that any of these scenarios must fail.** They are open defects. The seed counts are simulated, with `search-faults --scenario` on 0692f96f.
+**No budget proves that any of these scenarios must fail.** They are open defects. The seed counts are simulated, with `search-faults --scenario` on 0692f96f, and for the three scenarios of short cuts with the changes below.
 The budgets are computed for a deadline of 400 ms. A flow's audio takes about 65 kbit/s on a thin trunk, and 40 on a busy one.
 
 | Scenario | Failing seeds | Budget | Tried |
 |---|---|---|---|
-| `short_cuts` | 6 of 6 | A cut of 300 ms and a path of 80 leave 20 ms. The cut's end is known a round trip of 80 ms later, so only blind repeats can pass. | Repeats just before expiry, which are in the product |
-| `short_cut_of_a_narrow_link` | 9 of 9 | Dropping the audio of the cut leaves 85%, against a bound of 87. The link's spare 0.6 Mbit/s could send the difference in 45 ms. | See below. |
-| `short_cuts_behind_a_policer` | 1 of 6 | A gap need not exceed the cut and a round trip: 380 ms against 1 s. | Holding the capacity through a cut, and pacing the backlog |
+| `short_cuts` | 10 of 12 | A cut of 300 ms and a path of 80 leave 20 ms. The cut's end is known a round trip of 80 ms later, so only blind repeats can pass. | Repeats just before expiry, which are in the product |
+| `short_cut_of_a_narrow_link` | 14 of 15 | Dropping the audio of the cut leaves 85%, against a bound of 87. The link's spare 0.6 Mbit/s could send the difference in 45 ms. | See below. |
+| `short_cuts_behind_a_policer` | 0 of 12 | A gap need not exceed the cut and a round trip: 380 ms against 1 s. | Holding the capacity through a cut, and pacing the backlog |
 | `nearly_full_link_stays_overloaded_after_a_cut` | 1 of 20 | The backlog has expired 0.8 s before the window begins, and the audio fits. | The same |
 | `narrow_trunk_with_a_lossy_link_to_the_only_standby` | 1 of 20, with a gap of 1.3 s | The oracle finds a path throughout. | Nothing specific |
 | `cut_just_after_shed_audio` | 2 of 6 | A search takes a few round trips of 70 ms. Callers postpone it while their audio is shed. | Nothing new |
@@ -23,15 +23,45 @@ The budgets are computed for a deadline of 400 ms. A flow's audio takes about 65
 
 ## A short cut of a narrow link
 
-| Audio on time, %, seeds 1 to 9 | Mean | Range |
-|---|---|---|
-| 0.2.1 | 83.5 | 80.4 to 85.3 |
-| Now | 72.6 | 64.7 to 82.2 |
-| The backlog paced at 1.3 times the demand, not 1.7, with half the minimum rate | 72.9 | 66.8 to 81.9 |
-| No repeats before expiry | 80.9 | 75.0 to 83.6 |
-| Both | 81.0 | 73.8 to 84.1 |
+`short_cut_of_a_narrow_link` had 73% of its audio, against 83% on 0.2.1. The first guess was the final repeats alone, since removing them gave 81%.
+A trace of the link's bytes by sender showed a loop that the repeats only start:
 
-The repeats explain three quarters of the regression. They stay, since they save the audio of a short cut on a wide link, and this link's capacity is unknown when it is cut.
-In a trace of seed 1, the lanes were offered 1.8 Mbit/s during the cut instead of 0.63, while flows took detours through the sibling relay, and sent 2.7 into 1.5.
-Afterwards they delivered as little as 0.1 Mbit/s, while callers used the remote relays across the same link.
-Not tried: repeating only the packets that have taken no detour.
+1. When the cut ends, the trunks offer 3 Mbit/s and the callers' remote standbys 1.3, to a link of 1.5.
+2. The trunks' probes are dropped, and a stalled lane sends one in 100 ms. So they stay suspect for 0.2 to 0.5 s after the cut.
+3. The callers raise their remote standbys from the background role, which ends the shedding there, and request duplicates. These take 1 to 1.6 Mbit/s.
+4. The trunks measure their remaining share, as little as 0.16 Mbit/s, as the capacity. Callers then bypass the "narrow" trunk over the same link.
+
+Each row is one change by itself, simulated on seeds 1 to 15 or 18. [short_cut_variants.patch](../experiments/short_cut_variants.patch) has them all.
+
+| Variant | Audio on time, % | Mean of the longest gap, ms | `short_cuts`: bad windows, %, 4 to 6 seeds |
+|---|---|---|---|
+| 0.2.1 | 82.7 | 352 | |
+| Before | 72.9 | 702 | 11 |
+| No final repeats | 80.7 | 520 | 99 in an earlier ablation |
+| No final repeat of a packet that took a detour | 72.3 | 803 | 16 |
+| And no retransmission of it | 72.1 | 773 | 60 |
+| A suspect lane is paced at twice its earlier rate | 76.8 | 518 | 51 |
+| The backlog is paced by the earlier rate, not by the demand | 72.8 | 826 | |
+| A suspect lane drops duplicates | 73.3 | 955 | |
+| No copy for a standby once the egress is heard | 71.9 | 829 | |
+| Fast probes once the peer is heard | 72.4 | 717 | |
+| No stalled lanes at all, which deep queues need | 78.7 | 464 | 6 |
+| A: a capacity found after an outage is at least 1.1 times the rate before it | 76.6 | 466 | |
+| B: a standby sheds duplicates while its trunk to the caller is congested | 76.1 | 553 | 10 |
+| A and B | 79.3 | 447 | |
+| A, B, and final repeats end when the peer is heard | 81.2 | 437 | 66, with C |
+| A, B and no final repeats | 83.5 | 419 | |
+| A, B and C: a cut lane does not stall | 80.3 | 447 | 6 |
+
+A, B and C are in the product. A uses the rate itself, which is a true lower bound, and only if several trunks are congested: one trunk that had collapsed behind a long queue kept its old rate for 0.3 s. B looks only at the region of the caller's primary, so that a standby in that region
+still delivers after a crash. It also requires congested trunks to several relays there. Without that, it shed the duplicates with which a caller bypasses one narrow trunk:
+`narrow_trunk_with_a_lossy_link_to_the_only_standby` failed on 32 of 40 seeds. It now fails on 4, against 3 before. On new seeds from 101:
+
+| | 0.2.1 | Before | Now |
+|---|---|---|---|
+| The narrow link, 15 seeds: audio, % | 82.1 (78 to 85) | 74.6 (63 to 86) | 80.5 (74 to 87) |
+| Its longest gap, ms | 357 (at most 385) | 598 (991) | 492 (1,015) |
+| `short_cuts`, 12 seeds: bad windows, % | | 12.9 | 4.9 |
+| `short_cuts_behind_a_policer`, 12 seeds: longest gap, ms | | 480 (578) | 460 (530) |
+
+The remaining 2 points are the price of the final repeats. They stay, since they save the audio of a short cut on a wide link, and nothing tells the two links apart before the first overflow.

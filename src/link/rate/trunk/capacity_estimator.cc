@@ -108,6 +108,7 @@ void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const
   if (period.datagram_count > 0) period_delay_ = period.queue_delay;
   cross_traffic_.update_state(now, pool, needs.audio_rate);
   // The backlog of an outage and the callers' recovery overflow a bottleneck, whose capacity has not changed.
+  bound_capacity_after_outage(now, pool);
   if (needs.follows_outage && get_capacity() > period.delivered_rate) {
     period_start_time_ = now;
     enter_phase(now, Phase::kHold);
@@ -126,6 +127,19 @@ void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const
   if (!is_probed_capacity_valid(now, pool)) probed_capacity_ = {};
   capacity_ = std::max(capacity_, probed_capacity_);
   if (capacity_ * kSufficientHeadroom < probe_start_capacity_) failed_probe_count_ = 0;
+}
+
+// A bottleneck that is first found after an outage carries at least the rate that arrived before it. The trunks measure
+// far less, since they share it with the callers' links to remote relays. A single trunk that has collapsed behind a
+// long queue looks like an outage too, so it gets no such bound.
+void CapacityEstimator::bound_capacity_after_outage(Instant now, const LanePool& pool) {
+  if (!needs_.follows_outage) {
+    const Delivery recent = pool.sum_delivery({now - kHoldThroughputWindow});
+    if (recent.duration > kProbeThroughputWindow) rate_before_outage_ = recent.delivered_rate;
+  } else if (phase_ != Phase::kUnlimited && !is_competing() && pool.is_bottleneck_shared() &&
+             get_fit().capacity < rate_before_outage_ * kHoldGain) {
+    adopt_capacity(now, rate_before_outage_);
+  }
 }
 
 // On a thin lossy link, the model's fit can be below the rate that a probe has just delivered.

@@ -60,6 +60,7 @@ class CapacityEstimator {
 
   const PathFit& get_fit() const;
   void add_period(Instant now, const Delivery& period);
+  void bound_capacity_after_outage(Instant now, const LanePool& pool);
   DataRate measure_throughput(Instant now, const LanePool& pool, Duration window) const;
   Phase choose_phase(Instant now, const LanePool& pool) const;
   double get_required_evidence(Instant now) const;
@@ -80,6 +81,7 @@ class CapacityEstimator {
   RateNeeds needs_;
   // While set, severe loss has displaced this known capacity.
   DataRate displaced_capacity_;
+  DataRate rate_before_outage_;
   DataRate peak_demand_;
   DataRate capacity_;
   // The mean, with the outages that the model ignores.
