@@ -141,3 +141,32 @@ A backoff whose load fits the capacity confirms it at a lower evidence, because 
 the capacity times the repair factor, which is 1.16 at 12% of loss, while video is shed from 0.91. On seed 141 of `SingleCallOnALossyTrunkMissesAlmostNoVideo`, a run of random losses
 reached an evidence of 2.3, and an uncapped trunk shed 64 video packets. The other 199 seeds missed none.
 The cost now counts the random loss of the bottleneck's fit, which excludes overflow, and must be below 85% of the capacity. That seed then misses none.
+
+## Audio that returns to a link of 0.1 Mbit/s
+
+Seeds 990003396 and 990009026 of `search-faults` breached on an earlier build. With other timing they pass, so their scenarios were played on other seeds.
+The first breached on none of 24, and was not traced. The second breached on 6 of 48, for two reasons.
+
+- **A false alarm that never ended.** Flows return to a path if its failure was short and began at most 1 s ago. A collapsed link fails again and again, and each failure restarted that second.
+  A flow returned after 1.5 s, and lost 0.7 s. The second now also counts from the flow's move.
+- **A new flow.** A caller that returns to a restarted relay makes a new flow, whose first path is chosen by score. A vacated bottleneck sheds nothing, so the direct link wins
+  although the ingress knows its capacity. The flow loses 0.3 to 0.7 s. [flow_placement.patch](../experiments/flow_placement.patch) prefers a path with room.
+
+| Breaches | That scenario, 48 seeds | `caller_leaves_a_black_hole_behind_a_congested_link`, 72 seeds |
+|---|---|---|
+| Before | 6 | |
+| **The revert counts from the move** | 4 | 17 |
+| The placement alone | 2 | |
+| Both | 0 of seeds 25 to 48 | 22 |
+
+With the later changes to callers' links, the scenario breaches on 5 of 48 seeds, all over 3 s after the link has narrowed.
+The placement is not in the product, because that second scenario is a regression test, and fails with it on its own seed. In its breaches, the audio of a caller that has returned to its relay
+leaves that relay on the receiver's own link, which crosses the narrow link too. Why the callers choose that pair was not traced. It should be fixed first.
+
+## The herds after these changes
+
+`herding_small` drops 0.0% in its worst second while flows move, on seeds 101 to 105. `herding_cut` on seed 101 has 0.07% bad windows and settled drops of 4.2%, against a target of 10.
+Both ran on drafts of the changes for short cuts.
+
+The scorecard's herd of seed 640003 no longer breaches on its own seed, nor on seeds 1 to 6. Seed 1 has 2.4% bad windows: flows on a detour of 4.6 Mbit/s with a queue of 500 ms lose 0.5 s of audio,
+4 s after the collapse. The cause was not traced.

@@ -401,8 +401,10 @@ void FlowSplitter::revert_moves(Instant now) {
   for (FlowSlot& slot : slots_.get_slots()) {
     if (slot.evacuated_path != kNoPath) {
       const CandidatePath& evacuated = paths_[slot.evacuated_path];
+      // Each new failure of a collapsed link restarts failure_start.
+      const Duration age = now - std::min(evacuated.failure_start, slot.move_time);
       if (evacuated.failure_end - evacuated.failure_start > kFalseAlarmWindow ||
-          now - evacuated.failure_start > (needs_recovery_probe(slots_) ? kMaxRevertDelay : kFalseAlarmWindow)) {
+          age > (needs_recovery_probe(slots_) ? kMaxRevertDelay : kFalseAlarmWindow)) {
         slot.evacuated_path = kNoPath;
       } else if (has_recovered(now, evacuated, slots_)) {
         slots_.assign_slot(slot, std::exchange(slot.evacuated_path, kNoPath));

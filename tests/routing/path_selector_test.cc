@@ -327,6 +327,20 @@ TEST_F(PathSelectorTest, AudioReturnsAfterAFalseAlarmOnlyIfAProbeIsAnsweredInTim
   }
 }
 
+TEST_F(PathSelectorTest, RepeatedShortFailuresDoNotExtendAFalseAlarm) {
+  video_size_ = 0;
+  run_for(2s);
+  extra_round_trips_[kEgress] = 100ms;
+  for (int failure_index = 0; failure_index < 5; ++failure_index) {
+    selector_->set_neighbour_usable(now_, kEgress, false);
+    run_for(60ms);
+    selector_->set_neighbour_usable(now_, kEgress, true);
+    if (failure_index == 4) extra_round_trips_.clear();
+    run_for(300ms);
+  }
+  EXPECT_EQ(count_flows(kEgress), 0);
+}
+
 TEST_F(PathSelectorTest, ReplayedAudioMovesNoFlowsOffADetourButLastingOverloadDoes) {
   run_for(1s);
   selector_->set_neighbour_usable(now_, kEgress, false);
