@@ -166,7 +166,8 @@ leaves that relay on the receiver's own link, which crosses the narrow link too.
 ## The herds after these changes
 
 `herding_small` drops 0.0% in its worst second while flows move, on seeds 101 to 105. `herding_cut` on seed 101 has 0.07% bad windows and settled drops of 4.2%, against a target of 10.
-Both ran on drafts of the changes for short cuts.
+From 6 s after the cut of `cable_cut`, 99.1 to 100% of video0 is on time and 92.9 to 98.0% is decodable, on seeds 101 to 106.
+These ran on drafts of the changes for short cuts. The final code has 95.6 to 96.9% decodable on the first three seeds.
 
 The scorecard's herd of seed 640003 no longer breaches on its own seed, nor on seeds 1 to 6. Seed 1 has 2.4% bad windows: flows on a detour of 4.6 Mbit/s with a queue of 500 ms lose 0.5 s of audio,
 4 s after the collapse. The cause was not traced.

@@ -84,7 +84,7 @@ links = [{ between = ["a", "b"], delay_ms = 40, capacity_mbit_s = 1.5, queue_ms 
 calls = [{ name = "main", count = 10, from = "a", to = "b", access = { delay_ms = 20 } }]
 events = [{ at_s = 3, until_s = 3.3, action = "cut_link", between = ["a", "b"] }]
 )";
-  EXPECT_LE(simulate_mean(text, "/audio/max_gap_ms", 12), 600);
+  EXPECT_LE(simulate_mean(text, "/audio/max_gap_ms", 12), 540);
 }
 
 TEST(CongestionRegression, TrunkYieldsVideo1ToAnotherTrunksVideo0) {
