@@ -68,5 +68,7 @@ These final forms were compared on new seeds:
 
 **Only A is in the product, so most of the regression in audio remains.** B and C gain 5 points, but add gaps of over 1 s in the last two scenarios, which is worse.
 The policer's first 12 seeds had shown no such gap. [short_cut_recovery.patch](../experiments/short_cut_recovery.patch) has both.
+A's own gain is small, and depends on timing. On the latest code and 48 seeds, audio rises from 73.4 to 75.8% and the mean gap falls from 674 to 515 ms. With a warm-up of 4 s, it gains nothing: 73.3 and 73.4%, 598 and 587 ms.
+A draft test that bounded that last gap at 540 ms therefore failed. Only the estimator's rule has a test, and the scenario remains an expected failure.
 The final repeats stay, since they save the audio of a short cut on a wide link, and nothing tells the two links apart before the first overflow.
 Not tried: B only if the congestion began after the cut, and C only on a link that has never overflowed.

@@ -61,6 +61,31 @@ void report_delivery(Instant now, LanePool& pool, DataRate send_rate, DataRate d
   pool.add_report(now, 1, {.samples = {sample}});
 }
 
+// Two trunks deliver kAudioRate. From 11 s on, other traffic leaves them a quarter of that behind a queue.
+DataRate estimate_displaced_capacity(bool follows_outage) {
+  CapacityEstimator estimator;
+  LanePool pool;
+  for (Instant now{10s}; now < Instant{11800ms}; now += kTrunkReportInterval) {
+    const bool is_congested = now >= Instant{11s};
+    const uint32_t lost_bytes = is_congested ? 1758 : 0;
+    const auto duration_us = static_cast<uint32_t>(kTrunkReportInterval.count());
+    const DeliverySample sample{.send_duration_us = duration_us,
+                                .arrival_duration_us = duration_us,
+                                .datagram_count = 10,
+                                .delivered_bytes = 2344 - lost_bytes,
+                                .lost_bytes = lost_bytes,
+                                .queue_delay = is_congested ? 90ms : 0ms};
+    for (const LaneId lane : {1 << 8, 2 << 8}) pool.add_report(now, lane, {.samples = {sample}});
+    estimator.update_estimate(now, pool, {kAudioRate, kAudioRate, 80ms, follows_outage && is_congested});
+  }
+  return estimator.get_capacity();
+}
+
+TEST(CapacityEstimatorTest, CapacityFoundAfterAnOutageIsAtLeastTheRateBeforeIt) {
+  EXPECT_NEAR(estimate_displaced_capacity(/*follows_outage=*/false) / kAudioRate, 0.25, 0.05);
+  EXPECT_NEAR(estimate_displaced_capacity(/*follows_outage=*/true) / kAudioRate, 1, 0.05);
+}
+
 struct SevereLossResult {
   DataRate capacity;
   // After the verdict.

@@ -77,16 +77,6 @@ events = [{ at_s = 3, action = "set_link", between = ["a", "b"], capacity_mbit_s
   EXPECT_GE(simulate_mean(text, "/video0/on_time_percent", 6), 70);
 }
 
-// The cut explains a gap of about 350 ms.
-TEST(CongestionRegression, RecoveryFromAShortCutDoesNotKeepANarrowLinkOverloaded) {
-  const std::string text = std::string(kRegions) + R"(duration_s = 8
-links = [{ between = ["a", "b"], delay_ms = 40, capacity_mbit_s = 1.5, queue_ms = 100 }]
-calls = [{ name = "main", count = 10, from = "a", to = "b", access = { delay_ms = 20 } }]
-events = [{ at_s = 3, until_s = 3.3, action = "cut_link", between = ["a", "b"] }]
-)";
-  EXPECT_LE(simulate_mean(text, "/audio/max_gap_ms", 12), 540);
-}
-
 TEST(CongestionRegression, TrunkYieldsVideo1ToAnotherTrunksVideo0) {
   const std::string text = std::string(kRegions) + R"(duration_s = 15.5
 links = [{ between = ["a", "b"], delay_ms = 30 }]
