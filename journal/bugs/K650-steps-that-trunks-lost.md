@@ -30,6 +30,15 @@ The chosen rule is about as good as the one before it, and needs one criterion l
 | K650 | 142 |
 | K650 and K651 | 12 |
 
+| `search-faults` | Seeds | Late packets | Gap over 1 s | Interval under 98% |
+|---|---|---|---|---|
+| Before, unreported | 3,000 from 510000001 | 0 | 13 | 8 |
+| Before, reported | 3,000 from 520000001 | 0 | 6 | 7 |
+| After, unreported | 3,000 from 530000001 | 0 | 7 | 8 |
+| After, reported | 1,500 from 410000001, which are not new | 0 | 5 | 3 |
+
+The seeds differ, and other parts changed in between, so the rows do not measure these fixes.
+
 ## What is left
 
 The 12 were not traced. By their faults, seven are of two kinds, of which traced cases of other seeds confirm the first.
