@@ -37,8 +37,9 @@ class Forwarder {
   void poll();
   Instant get_next_timeout() const { return deferred_sends_.empty() ? kNever : deferred_sends_.begin()->first; }
 
-  // Returns nullopt, and counts the packet, if it can no longer arrive in time.
-  std::optional<MessageOptions> get_message_options(const PacketHeader& header);
+  // options starts with its defaults. Returns false, and counts the packet, if that can no longer arrive in time.
+  // A returned std::optional would cost store-forwarding stalls; see journal/packet-path-stalls.md.
+  bool fill_message_options(const PacketHeader& header, MessageOptions& options);
   // The time that the packet can spend on repair and detours.
   Duration get_time_left(const PacketHeader& header) const;
   Instant get_last_media_time() const { return last_media_time_; }

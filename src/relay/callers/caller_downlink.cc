@@ -59,14 +59,14 @@ void CallerSession::send_to_caller(Packet& packet) {
   header.is_duplicate = false;
   header.rank = 0;
   header.alternates = {};
-  if (std::optional<MessageOptions> options = parts_.forwarder.get_message_options(header)) {
-    options->hops_ahead = 0;
-    options->is_frame_part = is_video(header.stream);
-    options->deferrable = header.stream == Stream::kReport || packet.body.empty() || may_defer_media(header, *options);
+  if (MessageOptions options; parts_.forwarder.fill_message_options(header, options)) {
+    options.hops_ahead = 0;
+    options.is_frame_part = is_video(header.stream);
+    options.deferrable = header.stream == Stream::kReport || packet.body.empty() || may_defer_media(header, options);
     if (duplicate_link_ != nullptr && !is_video(header.stream))
-      duplicate_link_->send_compressed_packet(packet, *options);
-    worker_.increment_counter(link.send_compressed_packet(packet, *options) ? RelayCounter::kEgressPackets
-                                                                            : RelayCounter::kShedPackets);
+      duplicate_link_->send_compressed_packet(packet, options);
+    worker_.increment_counter(link.send_compressed_packet(packet, options) ? RelayCounter::kEgressPackets
+                                                                           : RelayCounter::kShedPackets);
   }
   // Between its updates the policy is out of the cache, and its rate does not change.
   if (!is_video(header.stream) && link.link_.take_policy_update()) {
