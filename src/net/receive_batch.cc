@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kBufferStride = 65536 + 1600;
 // What the kernel charges a socket for a datagram beyond its payload, if the driver gives each packet a page.
 constexpr size_t kMaxDatagramOverhead = 4608;
+// Asking the kernel for a socket's backlog after every full batch would take 1% of a relay's CPU.
+constexpr size_t kBatchesPerBacklogQuery = 8;
 
 template <typename Value>
 Value read_control_value(const cmsghdr* control) {
@@ -76,8 +78,17 @@ std::span<const ReceivedDatagram> ReceiveBatch::receive_datagrams(const UdpSocke
       payload = payload.subspan(size);
     } while (!payload.empty());
   }
-  socket.detect_backlog(freed_size, was_full());
+  report_freed_size(socket, freed_size);
   return datagrams_;
+}
+
+// Consecutive full batches count as one read, so their sum and what remains bound the backlog before the first.
+void ReceiveBatch::report_freed_size(const UdpSocket& socket, size_t freed_size) {
+  if (pending_read_.fd != socket.get_fd()) pending_read_ = {.fd = socket.get_fd()};
+  pending_read_.freed_size += freed_size;
+  const bool ends_read = !was_full() || ++pending_read_.batch_count == kBatchesPerBacklogQuery;
+  socket.detect_backlog(pending_read_.freed_size, ends_read && was_full());
+  if (ends_read) pending_read_ = {};
 }
 
 }  // namespace wovenline

@@ -27,11 +27,21 @@ class ReceiveBatch {
   size_t get_message_count() const { return message_count_; }
 
  private:
+  // The full batches that one socket has returned since its backlog was last known.
+  struct PendingRead {
+    int fd = -1;
+    size_t batch_count = 0;
+    size_t freed_size = 0;
+  };
+
+  void report_freed_size(const UdpSocket& socket, size_t freed_size);
+
   std::unique_ptr<uint8_t[]> buffers_;
   std::vector<MessageStorage> messages_;
   std::vector<mmsghdr> headers_;
   std::vector<ReceivedDatagram> datagrams_;
   size_t message_count_ = 0;
+  PendingRead pending_read_;
 };
 
 }  // namespace wovenline
