@@ -102,6 +102,9 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [TLS streams on the workers](tls-on-workers.md)
 - [A caller's CPU after wire version 3](cpu-after-wire-3.md)
 - [Whether a video caller can cost 0.65 of cb43185](cpu-roofline.md)
+- [The window's cost in kernel messages](window-headroom.md)
+- [What is left in the relay's own code](packet-path-stalls.md)
+- [Expected failures that concern CPU](expected-failures-cpu.md)
 - [A cost model for a relay's CPU (K261)](cpu-cost-model.md)
 - [Shedding for CPU by demand and supply](cpu-shedding-model.md)
 - [A host's limit on packets per second (K272)](packet-rate-limit.md)

@@ -78,6 +78,10 @@ Offering every duplicate that crosses a standby was wrong: it hid callers' probe
 At first they had 8% bad windows, because their parity was charged to video's empty budget. A lower failure cost for audio with a duplicate gained nothing.
 Three times video's parity penalty made all of it decodable at 1% loss, for 0.014 more bytes; it was tried on one seed only, and is not in.
 
+**Peer reports** relied on their retransmission, which waits for the block, and so cut blocks of 16 ms to 5 or 10. Since 4e3159bb they share the block's parity, and
+`BusyTrunkRepairsLightLossOfAudioWithSmallParity` meets its original bound of 1.8 bytes per payload byte again. The slow tests ran only afterwards. The first full run failed
+`SingleCallOnALossyTrunkMissesAlmostNoVideo` and `churn_behind_bottleneck`, which were not bisected. The former showed [a false capacity](trunk-detours.md) on one of 200 seeds. All tests pass on 84e4f8de.
+
 ## Results
 
 Bytes per payload byte and hop, then per payload byte alone. At 15% the first depends mostly on how many flows take two hops.

@@ -1,0 +1,13 @@
+# Expected failures that concern CPU
+
+**No budget proves that any of these scenarios must fail, and each passes on some seeds.** They are open defects. None passes on 19 of 20 seeds, so none became a regression test.
+
+The counts are simulated, on seeds 101 to 120, with 3ddf9e61 and the first form of the [wider window](window-headroom.md). The budgets are estimates from the costs in
+[cpu-shedding-model.md](cpu-shedding-model.md), which also has what was tried.
+
+| Scenario | Failing seeds | Result on those | Budget |
+|---|---|---|---|
+| `sudden_cpu_shortage_hits_all_calls` | 16 of 20 | 0 to 31% of the calls stay whole, against 35% | The worker gets 38% of its demand, and reading and dropping a packet costs 40% of carrying it. Two load samples of 50 ms queue about 60 ms, and the round trip that stops the senders 20 more. Two relays then take 160 ms of the 330 that the path leaves, so the first cut must be right. |
+| `stalls_during_a_cpu_shortage_hit_all_calls` | 4 of 20 | 0 to 11% stay whole, against 35% | Passes of up to 80 ms on two relays leave about 150 ms, which holds one stall of 100 ms and not two. Carrying only 35% of the calls would shorten the passes and leave room for three. Headroom that follows the stalls' length is not built. |
+| `call_burst_overloads_relay_cpu` | 3 of 20 | 0.2, 0.9 and 11.8% of bad windows, against 0.1% | Calls arrive at 300 a second. A hidden quota shows after 0.5 s, and its report takes up to 0.25 s more, so about 225 calls are admitted without knowledge of it. Only a limit on the rate of admissions to a relay of unmeasured supply would bound that. |
+| `pause_of_a_busy_relay_leaves_its_sibling_shedding` | 7 of 20 | Gaps of 5.2 to 10 s, against 4 s | The pause lasts 0.3 s, and all calls fit both relays before and after it. On 12 seeds no gap exceeds 0.4 s, so the CPU suffices. The probable limit is the rate at which shed callers return. |
