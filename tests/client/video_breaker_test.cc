@@ -15,7 +15,7 @@ class VideoBreakerTest : public testing::Test {
       const double loss_fraction = breaker_.is_video_suspended(now_) ? audio_loss_fraction : video_loss_fraction;
       path_.validator.record_delivery(now_, {.loss_fraction = loss_fraction, .sample_count = 50});
       if (!is_silent_) path_.receive_time = now_;
-      breaker_.update_state(now_, path_, is_call_degraded_);
+      breaker_.update_state(now_, path_, is_call_degraded_, has_other_region_);
       if (breaker_.is_video_suspended(now_)) suspended_time += kInterval;
     }
     return suspended_time;
@@ -25,6 +25,7 @@ class VideoBreakerTest : public testing::Test {
   AccessPath path_{.region = "b", .is_remote = true};
   bool is_call_degraded_ = false;
   bool is_silent_ = false;
+  bool has_other_region_ = false;
   VideoBreaker breaker_;
 };
 
@@ -54,6 +55,11 @@ TEST_F(VideoBreakerTest, LossOfAnOutageDoesNotSuspendVideo) {
   measure_suspension(1s, 0, 0);
   is_silent_ = false;
   EXPECT_EQ(measure_suspension(1s, 0.4, 0), 0s);
+}
+
+TEST_F(VideoBreakerTest, FailoverHasASecondToLeaveForAnotherRegion) {
+  has_other_region_ = true;
+  EXPECT_EQ(measure_suspension(3s, 0.4, 0), 2s);
 }
 
 TEST_F(VideoBreakerTest, ReturnToTheHomeRegionResumesVideo) {

@@ -93,8 +93,12 @@ void PacketRouter::run_maintenance() {
   attachments_.update_connections(demand);
   conditions_ = recovery_.get_conditions();
   update_plan();
-  if (const RelayConnection* primary = attachments_.get_primary())
-    video_breaker_.update_state(context_.now, primary->get_path(), conditions_.is_degraded);
+  if (const RelayConnection* primary = attachments_.get_primary()) {
+    const bool has_other_region = std::ranges::any_of(attachments_.list_paths(), [&](const AccessPath* path) {
+      return path->is_valid() && !path->cost.is_closing && path->region != primary->get_path().region;
+    });
+    video_breaker_.update_state(context_.now, primary->get_path(), conditions_.is_degraded, has_other_region);
+  }
   context_.is_video_suspended = video_breaker_.is_video_suspended(context_.now);
   check_forwarding();
 }

@@ -11,14 +11,17 @@ namespace wovenline {
 
 class VideoBreaker {
  public:
-  // primary is the selected path. Called every few tens of milliseconds.
-  void update_state(Instant now, const AccessPath& primary, bool is_call_degraded);
+  // primary is the selected path. has_other_region: a valid path outside its region could replace it.
+  // Called every few tens of milliseconds.
+  void update_state(Instant now, const AccessPath& primary, bool is_call_degraded, bool has_other_region);
   // Applies to both directions.
   bool is_video_suspended(Instant now) const { return now < resume_time_; }
 
  private:
   // Of the primary. The relays of one region are behind the same bottleneck.
   std::string region_;
+  // When the primary moved to region_.
+  Instant region_time_ = kDistantPast;
   // When a primary was last silent for long.
   Instant outage_time_ = kDistantPast;
   // The highest loss that has outlasted a suspension, or 0.
