@@ -43,7 +43,9 @@ A long suspension also moves the next loss beyond the end of these scenarios of 
 | 6486 | 9.6 and 3.3 | **60 and 44** |
 
 Each resumption still costs audio, because video returns at its full rate. After the later changes to the access controller, 50 of 60 runs on new seeds failed without the breaker, and 13 with it.
-The first version also took the estimate after an outage for such loss, which `GrantOutageTest` found.
+The first version also took the estimate after an outage for such loss, which `GrantOutageTest` found. And a limit of zero forbids the peer's duplicates, so
+`region_crash_with_a_narrow_link...` failed 25 of 60 seeds in place of 3. The breaker now waits for 1 s after a move while another region could replace the primary: 5 of 60, and
+still 13 of the 60 runs above. Waiting after every move, or counting a draining relay as a replacement, lost part of the breaker's gain (23 of 60 with the latter).
 
 ## The backlog on a second network
 
