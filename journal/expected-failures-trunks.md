@@ -18,7 +18,6 @@ The budgets are computed for a deadline of 400 ms. A flow's audio takes about 65
 | `trunk_on_demand_over_long_links` | 5 of 6 | Detection, a handshake and two hops take three round trips of 220 ms, if all candidates are dialled at once. | Nothing new |
 | `dense_partition_with_one_transit_pair` | 2 of 2 | The limit is the product's own budget for trial trunks, not the network. | Nothing new |
 | `audio_overload_hits_old_calls` | 1 of 2 | The old calls need half of the link. A round trip through both full queues takes 210 ms, which leaves time for one retransmission. | [Removing long batches in a stall](trunk-detours.md#removing-rules) |
-| `herd_onset_overflows_detours` | 2 of 2 | The audio takes at most 14 of 21.6 Mbit/s. A backlog of 150 ms could drain in 0.28 s, but the capacities are unknown until they overflow. | [Bounds by the delivered rate](trunk-detours.md#probes-that-overflowed-a-vacated-link) |
 | `herd_with_further_faults` | 2 of 2 | The herd's audio takes 4 to 6.5 Mbit/s, and the capped detours keep 13.5. A failover of about 250 ms and a detour of 40 to 66 fit the deadline. The bound allows no bad window among about 600. | The same |
 
 ## A short cut of a narrow link

@@ -33,3 +33,15 @@ with 1% loss. One run each, seed 11. The hypervisor withheld 9% of the time on a
 The same machines and build, with 4,500 audio calls. Surviving relays used 0.37 to 0.73 cores over the run. Four machines, with two relays of each region, were cut off at once and then lost power.
 The longest gap was **927 ms**, with 1.3% bad windows, no violation and no lost admission, in one valid run. Half of those windows lay in the second of the fault. The other half came 2 s later, mostly on
 the plane of a machine with 41% steal, which had taken its share of the callers. The callers ran the SDK's protocol code without its sockets.
+
+## The herd
+
+`extra/herding_planes.toml` on 57 machines of 8 cores, seed 51001, one run each. **Both runs are invalid**, so question 3 is not answered: the hypervisor withheld a median of 10 and 14%
+of the time, and 65 to 71% on the worst machine. Neither had a violation or refused a call.
+
+| Build | Bad windows, %; of those, in the fault's second | Longest gap | Moves per flow | Calls per core | Median machine busy | Emulator late at p99 |
+|---|---|---|---|---|---|---|
+| 13e5a722 | 36.4; 48,488 | 7.7 s | 3.85 | 325 | 66% | 41 ms |
+| cb43185 | 8.3; 14,337 | 7.5 s | 1.88 | 436 | 54% | 21 ms |
+
+The difference led to [K700](bugs/K700-second-replay-after-a-collapse.md). A third more CPU per call also made the new build's machines later.

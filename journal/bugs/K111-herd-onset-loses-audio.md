@@ -74,7 +74,7 @@ with a full bottleneck gained nothing. The callers' recovery that sustains a col
 
 `PathSelectorTest` has one test for each move: `AudioReturnsAfterAFalseAlarmOnlyIfAProbeIsAnsweredInTime`,
 `OffloadAvoidsAPathWithALongQueueOfUnknownCapacity` and `ReplayedAudioMovesNoFlowsOffADetourButLastingOverloadDoes`.
-tests/known_issues/scenarios/herd_onset_overflows_detours.toml is still expected to fail.
+Its scenario passes since [K700](K700-second-replay-after-a-collapse.md).
 
 ## Test of the fix
 

@@ -1,4 +1,4 @@
-// A busy link is cut, and each of three detours holds about half of its audio.
+// A busy link fails, and each of three detours holds about half of its audio.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -31,6 +31,35 @@ events = [{ at_s = 2, action = "cut_link", between = ["a", "b"] }]
 }
 
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, Herd, testing::Values(1, 32, 64), testing::PrintToStringParamName());
+
+// The link keeps a tenth of the audio's rate, so it is overloaded first and suspect a moment later (K700).
+TEST(CollapsedLink, ReplayDoesNotOverflowTheDetours) {
+  Scenario scenario = parse_scenario(R"(duration_s = 7
+warmup_s = 4
+mesh = { relays_per_region = 2 }
+regions = [{ name = "a" }, { name = "b" }, { name = "x" }, { name = "y" }, { name = "z" }]
+links = [
+  { between = ["a", "b"], delay_ms = 35 },
+  { between = ["a", "x"], delay_ms = 20, capacity_mbit_s = 10.8 },
+  { between = ["b", "x"], delay_ms = 20, capacity_mbit_s = 10.8 },
+  { between = ["a", "y"], delay_ms = 26, capacity_mbit_s = 10.8 },
+  { between = ["b", "y"], delay_ms = 26, capacity_mbit_s = 10.8 },
+  { between = ["a", "z"], delay_ms = 33, capacity_mbit_s = 10.8 },
+  { between = ["b", "z"], delay_ms = 33, capacity_mbit_s = 10.8 },
+]
+calls = [
+  { name = "herd", count = 300, from = "a", to = "b", video_kbit_s = [], ramp_s = 2 },
+  { name = "bystander", count = 20, from = "a", to = "x", video_kbit_s = [], ramp_s = 2 },
+]
+events = [{ at_s = 3, action = "set_link", between = ["a", "b"], capacity_mbit_s = 1.8, loss_percent = 15 }]
+)",
+                                     "test.toml");
+  constexpr int kSeedCount = 6;
+  double missed_percent = 0;
+  for (scenario.seed = 1; scenario.seed <= kSeedCount; ++scenario.seed)
+    missed_percent += 100 - Simulation(scenario, 1).finish_run()["audio"]["on_time_percent"].get<double>();
+  EXPECT_LT(missed_percent / kSeedCount, 0.7);
+}
 
 }  // namespace
 }  // namespace wovenline
