@@ -33,6 +33,11 @@ An [earlier attempt](cpu-after-wire-3.md) removed only the first `std::optional`
 
 The wrong guess was that streaming media evicts the callers' state from the L2 cache, so that non-temporal prefetching or fewer receive buffers would help.
 
+## Result
+
+With both changes, a video caller takes 1.14, 1.16 and 1.14 times cb43185's CPU, in three valid side-by-side runs with 80 calls. One run with 100 calls on a busier host gave 1.16 before them.
+So these runs do not confirm the factorial's 2.6%, which is near their noise.
+
 ## Another library for AES-GCM
 
 libgcrypt 1.10 has AES with 256-bit VAES, which intel-ipsec-mb 1.3 lacks on this CPU. It was slower at every size: sealing 140 bytes took 215 ns against 90, and 1,453 bytes 524 against 451.

@@ -37,7 +37,7 @@ Those four tests then pass. The scorecard's 40 cases were not repeated with it.
 With the patch and the [two changes to the packet path](packet-path-stalls.md), a video caller takes **1.07, 1.09 and 1.12 times cb43185's CPU**, against 1.16 before. These are three valid side-by-side runs of real
 processes with 80 calls on a busy host. Both builds send 68 to 69 messages per caller-second.
 
-**The patch fails `AudioResumesWithinASecondOfAFallBehindALongQueue`,** with a gap of 1,026 ms. The slow tests were stopped before their end. We simulated a like fall, from no limit to 0.18 Mbit/s behind
+**The patch fails `AudioResumesWithinASecondOfAFallBehindALongQueue`,** with a gap of 1,026 ms. The slow tests were stopped after 1,801 of 1,909, with no other failure. We simulated a like fall, from no limit to 0.18 Mbit/s behind
 a queue of 500 ms, on seeds 21 to 30:
 
 | Jitter | Longest gap without the patch, ms | Seeds over 1 s | With the patch | Seeds over 1 s |
