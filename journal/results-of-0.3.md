@@ -1,6 +1,7 @@
 # Measurements for release 0.3.0
 
-[docs/results.md](../docs/results.md) has the figures. None of these builds contains a fix of K611.
+[docs/results.md](../docs/results.md) has the figures of [the last measurement](#the-last-measurement), and those of the real processes below.
+None of the builds in this table contains a fix of K611.
 
 | Runs | Build | Seeds |
 |---|---|---|
@@ -35,3 +36,26 @@ Not run: the full `world_wide`, the herd and the scale-out on several machines, 
 
 `CpuShortage.PacketLimitOfAllHostsCostsVideoAndNoAudio` passes on 0692f96f and fails on efb614e0. The code changes between them are c65e0040 (part of K591), cba7aed3 (K594) and
 3499ae13 (two error messages). They were not bisected, and all three were reverted. cba7aed3 alone passes that test, and is restored as 13e5a722. The builds 01a5c222 and 3cabcbfa above contain them.
+All three are in the product again. The test had passed only by its seed; see [the packet limit](packet-rate-limit.md).
+
+## The last measurement
+
+Build 7915e42e, simulated, with cb43185 on the same seeds: 52011 to 52013, the scorecard from 520001 and the searches from 520000001. The scenarios and the scorecard had not used those seeds before.
+An earlier build had run the search with `--clock-faults` on them, with no tuning to the result.
+
+| Figure | 01a5c222, other seeds | 7915e42e |
+|---|---|---|
+| `real_links`: bad windows, %; seeds that fail `[expect]` | 1.9 to 2.2; 1 | 1.1 to 1.5; 0 |
+| `two_networks`: longest gap, ms | 333 to 357 | 256 to 330 |
+| `world_mobile`: longest gap, ms | 294 to 342 | **333 to 630** |
+| `real_links_outages`: longest gap, ms | 3,697 to 4,605 | **4,149 to 5,244** |
+| `video_residual_loss`: frozen video0, % | 0.7 to 0.9 | **0.5 to 1.2** |
+| Scorecard families at the required level | 8 | **7** |
+
+The seeds differ, so the worse figures may be chance; none was traced. Against cb43185, `herding_cut` has more bad windows, but meets the targets for queue drops and one relay's peak, which cb43185 misses
+on all three seeds. With `--clock-faults`, five seeds have an interval under 98% against one, and seed 520000945 has a gap of 9 s. That excess showed on seeds from 410000001 too, so it is a regression.
+
+Seed 520001407 of `--unreported-clock-faults` has 63 late packets, and 59 on cb43185. A region's kernels step by 107 ms while its only neighbour is down, the trunk becomes 366/3 ms, and the region restarts with empty disks.
+With its disks kept, no packet is late. So the only measurement that contradicted the kernels was erased.
+
+`extra/world_wide` was started at full size on 13e5a722 and stopped at 4 of its 20 s, after 40 minutes on a busy machine. Its first minutes ran at 0.55 million datagrams a second on 16 threads, which extrapolates to 9 core-hours in all.
