@@ -41,7 +41,7 @@ of the time, and 65 to 71% on the worst machine. Neither had a violation or refu
 
 | Build | Bad windows, %; of those, in the fault's second | Longest gap | Moves per flow | Calls per core | Median machine busy | Emulator late at p99 |
 |---|---|---|---|---|---|---|
-| 13e5a722 | 36.4; 48,488 | 7.7 s | 3.85 | 325 | 66% | 41 ms |
+| 4af49909 | 36.4; 48,488 | 7.7 s | 3.85 | 325 | 66% | 41 ms |
 | cb43185 | 8.3; 14,337 | 7.5 s | 1.88 | 436 | 54% | 21 ms |
 
 The difference led to [K700](bugs/K700-second-replay-after-a-collapse.md). A third more CPU per call also made the new build's machines later.
