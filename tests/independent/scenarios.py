@@ -537,7 +537,8 @@ def play_event_stream(testbed):
 def play_negative_control(testbed):
     """Violates the promises' assumptions on real processes. The checks in NEGATIVE_CONTROL_FAILURES must fail."""
     def falsify_clocks():
-        testbed.set_link("ab", delay_ms=430)
+        # A false wall clock can hide only the part of a delay that exceeds half of the round trip.
+        testbed.network.links["ab"][0].set_conditions(delay_ms=430)
         testbed.nodes["b-0"].set_clock(-150)
 
     testbed.start_mesh({"ab": 30}, [Group("video", "ab", 10, VIDEO_KBIT_S)], relays_per_region=1, control_count=1,
