@@ -5,6 +5,7 @@ Prints how many of the audio packets each has received."""
 import argparse
 import asyncio
 import importlib
+import itertools
 import re
 import tempfile
 import threading
@@ -16,6 +17,9 @@ from urllib.parse import urlsplit
 from browser_call import BENCH_DIRECTORY, TIMEOUT_S, enter_private_network, example
 
 PACKET_COUNT = 250
+PACKETS_PER_SECOND = 50
+# The admitted burst, 1.25 s of 128 kbit/s, holds this many of webrtcbin's packets of up to 200 bytes.
+BURST_PACKET_COUNT = 100
 
 
 def get_udp_address(server: Any) -> tuple[str, int]:
@@ -45,24 +49,31 @@ async def call_with_aiortc(servers: list[Any]) -> int:
     return sum(frame.pts < frames[0].pts + PACKET_COUNT * frame.samples for frame in frames)
 
 
-async def call_with_webrtcbin(servers: list[Any]) -> int:
+async def call_with_webrtcbin(servers: list[Any], has_backlog: bool = False) -> int:
+    """Counts from the first packet sent. With has_backlog, audio from before the handshake is sent too."""
     for name in ["Gst", "GstWebRTC"]:
         importlib.import_module("gi").require_version(name, "1.0")
         importlib.import_module(f"gi.repository.{name}")
     gst = importlib.import_module("gi.repository.Gst")
     gst.init(None)
     pipeline = gst.parse_launch(" ".join(
-        "audiotestsrc is-live=true ! opusenc ! rtpopuspay ! application/x-rtp,media=audio,encoding-name=OPUS,"
-        f"payload=96,clock-rate=48000 ! webrtcbin name=side{index} ice-transport-policy=relay bundle-policy=max-bundle "
+        "audiotestsrc is-live=true ! opusenc ! rtpopuspay seqnum-offset=0 ! application/x-rtp,media=audio,"
+        f"encoding-name=OPUS,payload=96,clock-rate=48000 ! valve name=valve{index} drop={not has_backlog} "
+        f"drop-mode=forward-sticky-events ! identity name=tap{index} ! "
+        f"webrtcbin name=side{index} ice-transport-policy=relay bundle-policy=max-bundle "
         "turn-server=turn://{}:{}@{}:{}".format(server["username"], server["credential"], *get_udp_address(server))
         for index, server in enumerate(servers)))
     sides = [pipeline.get_by_name(f"side{index}") for index in range(2)]
     sequences: list[list[int]] = [[], []]
+    sent_sequences: list[int] = []
     needs_offer = threading.Event()
+
+    def read_sequence(buffer: Any) -> int:
+        return int.from_bytes(buffer.extract_dup(2, 2), "big")
 
     def add_sink(_: Any, pad: Any, received: list[int]) -> None:
         sink = gst.parse_launch("fakesink signal-handoffs=true async=false")
-        sink.connect("handoff", lambda _, buffer, __: received.append(int.from_bytes(buffer.extract_dup(2, 2), "big")))
+        sink.connect("handoff", lambda _, buffer, __: received.append(read_sequence(buffer)))
         pipeline.add(sink)
         sink.sync_state_with_parent()
         pad.link(sink.get_static_pad("sink"))
@@ -77,7 +88,9 @@ async def call_with_webrtcbin(servers: list[Any]) -> int:
         side.connect("on-ice-candidate", lambda _, line, text, peer: peer.emit("add-ice-candidate", line, text), other)
         side.connect("pad-added", add_sink, received)
     sides[0].connect("on-negotiation-needed", lambda _: needs_offer.set())
+    pipeline.get_by_name("tap0").connect("handoff", lambda _, buffer: sent_sequences.append(read_sequence(buffer)))
     pipeline.set_state(gst.State.PLAYING)
+    start_time = time.monotonic()
     needs_offer.wait(TIMEOUT_S)
     # The second side needs the capabilities of its source too.
     time.sleep(1)
@@ -86,13 +99,28 @@ async def call_with_webrtcbin(servers: list[Any]) -> int:
         reply = promise.get_reply()
         run_action(other, "set-remote-description", reply.get_value(kind))
         run_action(side, "set-local-description", reply.get_value(kind))
-    # webrtcbin starts with a burst of all the audio that waited for the handshake, whose excess the relay polices.
-    while min(map(len, sequences)) < 2 * PACKET_COUNT:
+    while not has_backlog and any(side.get_property("connection-state").value_nick != "connected" for side in sides):
+        await asyncio.sleep(0.01)
+    for index in range(2):
+        pipeline.get_by_name(f"valve{index}").set_property("drop", False)
+    while not sequences[1]:
+        await asyncio.sleep(0.01)
+    expected_sequences = list(range(sent_sequences[0], sent_sequences[0] + PACKET_COUNT))
+    if has_backlog:
+        # The backlog leaves at once, even if the receiver has no keys yet. The relay polices its excess over the burst.
+        excess = range(BURST_PACKET_COUNT, round((time.monotonic() - start_time) * PACKETS_PER_SECOND))
+        candidates = itertools.count(sequences[1][0])
+        expected_sequences = list(itertools.islice((item for item in candidates if item not in excess), PACKET_COUNT))
+    while len(sequences[0]) < PACKET_COUNT or sequences[1][-1] < expected_sequences[-1]:
         await asyncio.sleep(0.1)
     # Repaired packets follow within the deadline.
     await asyncio.sleep(0.4)
     pipeline.set_state(gst.State.NULL)
-    return sum((sequence - sequences[1][PACKET_COUNT]) % 65536 < PACKET_COUNT for sequence in sequences[1])
+    return len(set(sequences[1]).intersection(expected_sequences))
+
+
+async def call_with_webrtcbin_backlog(servers: list[Any]) -> int:
+    return await call_with_webrtcbin(servers, has_backlog=True)
 
 
 class Echo(asyncio.DatagramProtocol):
@@ -134,7 +162,7 @@ def main() -> int:
     with (tempfile.TemporaryDirectory() as directory,
           example.start_mesh(program, BENCH_DIRECTORY / "../../examples/lossy_mesh.toml", Path(directory)) as cluster,
           example.Backend(0, cluster) as backend):
-        for make_call in [call_with_uclient, call_with_aiortc, call_with_webrtcbin]:
+        for make_call in [call_with_uclient, call_with_aiortc, call_with_webrtcbin, call_with_webrtcbin_backlog]:
             call = backend.call_control_api(f"/v1/calls/{make_call.__name__}", {"participants": participants})
             servers = [participant["ice_servers"][0] for participant in call["participants"]]
             counts.append(asyncio.run(asyncio.wait_for(make_call(servers), TIMEOUT_S / 3)))
