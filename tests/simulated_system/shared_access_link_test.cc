@@ -15,9 +15,16 @@ TEST_P(SharedAccessLinkTest, CallsShedVideoAndKeepTheirAudio) {
   const std::string text = fmt::format(R"(duration_s = 36
 regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}, {{ name = "site", relays = 0 }}]
 links = [{{ between = ["a", "b"], delay_ms = 35 }}, {{ between = ["site", "a"], delay_ms = 5 }}]
-calls = [{{ name = "main", count = 8, from = "site", to = "b", video_kbit_s = [300, 500, 800], follows_target = true }}]
 events = [{{ at_s = 1, action = "set_link", between = ["site", "a"], capacity_mbit_s = 5, queue_ms = {} }}]
 windows = [{{ name = "settled", from_s = 6, until_s = 36 }}]
+[[calls]]
+name = "main"
+count = 8
+from = "site"
+to = "b"
+video_kbit_s = [300, 500, 800]
+follows_target = true
+constant_audio = true
 )",
                                        GetParam());
   const nlohmann::json settled = Simulation(parse_scenario(text, "test.toml"), 1).finish_run()["windows"]["settled"];
@@ -47,9 +54,16 @@ TEST(SharedLongQueueTest, ManyCallsKeepTheirAudio) {
     const std::string text = fmt::format("seed = {}\n", seed) + R"(duration_s = 24
 regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }, { name = "site", relays = 0 }]
 links = [{ between = ["a", "b"], delay_ms = 70 }, { between = ["site", "a"], delay_ms = 20 }]
-calls = [{ name = "main", count = 16, from = "site", to = "b", video_kbit_s = [300, 500, 800], follows_target = true }]
 events = [{ at_s = 1, action = "set_link", between = ["site", "a"], capacity_mbit_s = 4, queue_ms = 200 }]
 windows = [{ name = "settled", from_s = 6, until_s = 24 }]
+[[calls]]
+name = "main"
+count = 16
+from = "site"
+to = "b"
+video_kbit_s = [300, 500, 800]
+follows_target = true
+constant_audio = true
 )";
     const nlohmann::json settled = Simulation(parse_scenario(text, "test.toml"), 1).finish_run()["windows"]["settled"];
     EXPECT_GE(settled.at("audio").at("min_flow_on_time_percent").get<double>(), 98) << "seed " << seed;
