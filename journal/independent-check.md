@@ -461,7 +461,7 @@ Real processes at full size. The totals leave out `negative_control`.
 |---|---|
 | `wrong_clocks`, in all three runs | [K670](bugs/K670-corrected-clocks-stay-contradicted.md). Both runs on efb614e0 were also invalid by `client_timing`. |
 | `false_clock_bound` on 0692f96f | The run was invalid, and its check of the status [was wrong](test-review-redesigns.md#a-second-review-for-the-release). It passes with the new check. |
-| `negative_control` | K671, open: its false clock no longer makes a packet late, so only `ChecksTest` shows that `deliveries` can fail. The nine other checks fail as required. An asymmetric trunk would probably restore it. |
+| `negative_control` | K671, since fixed: its false clock made no packet late, because a credit never exceeds half of the round trip. With 430 ms in one direction only, it gives 15,810 late packets, and all ten checks fail as required. |
 | `access_beside_tcp_over_tls`, in one of three runs | The known breach, with one flow at 97.8%. |
 | `severe_cpu_shortage`, on shared cores | 4% of the calls stayed whole, against 25%. It passed all three runs on 8 cores of its own, one of them on ad5e7d1d. |
 
@@ -478,3 +478,18 @@ Of 212 cases, 193 passed at first, with up to six at a time on four busy cores.
 | K104 | It failed twice on the busy host, where cb43185 failed too, and passes on efb614e0. |
 | Three of K103, K105 to K108, K138 | They fail, as on cb43185 in the earlier check. |
 | One of K11, K26, K36 | Not measured, for the reasons of the earlier check. |
+
+## The last check of release 0.3.0
+
+**Upgrade.** `make upgrade-test` passed on 3ddf9e61 (real processes, one run). It takes a mesh of cb43185 that holds 200 calls through the changelog's steps.
+
+**A video call through a crash and a clock step.** Two softphones held a 20 s call on `wovenline up examples/lossy_mesh.toml`, whose trunk loses 15% (3388c448, real, three runs).
+`wovenline inject` killed the first caller's primary relay, and 5 s later stepped the wall clocks of the other region by an hour.
+
+| Each direction | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Audio concealed, % | 0.3, 0.2 | 0.3, 0.3 | 0, 0.3 |
+| Video frozen, % | 0, 2.5 | 0, 0 | 0, 5.3 |
+| Frames a second, of 30 | 30.0, 29.4 | 30.0, 30.1 | 29.9, 29.3 |
+
+Both callers stayed `connected`. `status` named the dead relay, but for the clock it named the one true relay, which the two stepped ones [outvote](bugs/K670-corrected-clocks-stay-contradicted.md).

@@ -58,3 +58,28 @@ Another model reviewed these.
 | `TrunkBytes`, the count of offers | The original window of 3 to 7 s and bound of 23,000, in a run of 9 s, would be as strict as before cb8f1644. In a run of 8 s, senders stop at 6.5 s. |
 
 `false_clock_bound` ends with three false wall clocks, and required a status without problems. It now requires that status names those three, permits the outvoted fourth, and still fails on any other problem.
+
+## A third review, against cb43185
+
+A third model, which wrote none of these changes, reviewed them. Its own restorations are in the first table.
+
+| Weaker | Restoration |
+|---|---|
+| `TestCaller` follows the audio target, which lightened three tests of `shared_access_link_test.cc` and two expected failures | They set the new key `constant_audio`, and have the workload of cb43185 again. The three meet their bounds, and the two still fail (simulated). |
+| `bench/turn/other_clients.py` skipped 250 packets | A call that sends only after the handshake is judged from its first packet sent. A second call keeps the backlog, and excuses only what follows the first 100 packets in it. Both had 250 of 250 in two runs (real). Judging the whole backlog is wrong: the relay must police a burst above the admitted one, and in three of four runs dropped 3 to about 40 packets, from the 102nd on. |
+| `video_on_lossy_uncapped_links` became a test without its late call and its bound on refusals | The original file is in `reproductions/` too. |
+
+| As strict | Evidence |
+|---|---|
+| `scenario_generator.cc`, its header and `fault_search.cc` | Both versions, compiled side by side, give identical text for 10,000 seeds with each of the six old combinations of options. |
+| `families.py` | The nine old families give identical cases and fitting layers for 1,000 seeds each. The estimated fair shares differ only by rounding. |
+| `path_oracle.cc` | Each new excuse needs a trace, batching, a UDP capacity or a packet limit. No scenario of cb43185 can have one. |
+| The rest of `test_caller.cc` | An accessor with the same expression. |
+| Seven scenarios that left `tests/known_issues/` | Only comments and names changed, and an expected failure became an assertion. The removed `# late:` line had permitted late packets. Each passes the three seeds that its expected failure tried (simulated). |
+| `TrunkBytes` | The window of 3 to 7 s and the bounds of 23,000 and 1.8 are back. Before that, the window's start had moved from 0 to 3 s, with the bound at 96% of the packets sent in it; the first 3 s, in which receivers attach, are not judged. |
+| `false_clock_bound` | Stricter for the three false clocks, which must now be named. It permits one wrong line, which names the true clock of `a-1` that they outvote. |
+| `SilentRouteLogTest` | A suspect no longer expires after 60 s, by design. New tests require that it stays until a probe is answered. |
+| `HangUpTest.SurvivesAnOutageThatEndsTheSession` | An expected failure became an assertion. |
+
+Five of the seven scenarios are `large_key_frame_on_a_long_narrow_path`, `late_clock_step_on_a_long_call`, `policed_audio_overload`, `rise_to_severe_access_loss` and `undetectable_false_clock_bound`.
+The other two are `audio_continues_with_clock_faults_near_the_deadline` and `callers_bypass_a_policed_trunk_just_after_loss`.
