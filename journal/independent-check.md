@@ -493,3 +493,18 @@ Of 212 cases, 193 passed at first, with up to six at a time on four busy cores.
 | Frames a second, of 30 | 30.0, 29.4 | 30.0, 30.1 | 29.9, 29.3 |
 
 Both callers stayed `connected`. `status` named the dead relay, but for the clock it named the one true relay, which the two stepped ones [outvote](bugs/K670-corrected-clocks-stay-contradicted.md).
+
+**All scenarios**, on the code of 7915e42e, with 8 cores each and one run each: 28 of 29 pass. `severe_cpu_shortage` [keeps no call whole](bugs/K701-severe-cpu-shortage-keeps-no-call.md).
+The totals leave out `negative_control`.
+
+| Promise | Measured |
+|---|---|
+| No duplicate, corrupted, cross-call or late packet | 0 of 43,353,295 |
+| At most 6 relays | 6 |
+| A gap of at most 1 s | 694 ms in the checked spans |
+| 98% of audio where it is required | The worst flow has 98.4%. |
+| No silent starvation | All 9,533 bad windows were reported. |
+| Admissions hold | 131,568 requests, all linearizable |
+
+**The cases of known bugs** ran on several builds up to the code of 7915e42e, on busy cores. 195 passed. K272 fails, with one of 32 flows at 96.9%, and one case of K77 could not measure.
+That is not the whole list of 212.

@@ -58,6 +58,8 @@ on all three seeds. With `--clock-faults`, five seeds have an interval under 98%
 Seed 520001407 of `--unreported-clock-faults` has 63 late packets, and 59 on cb43185. A region's kernels step by 107 ms while its only neighbour is down, the trunk becomes 366/3 ms, and the region restarts with empty disks.
 With its disks kept, no packet is late. So the only measurement that contradicted the kernels was erased.
 
-`rated_region_loss` ran on seed 52011 only. The figure of cb43185 beside it is K273's, on another seed.
+One change of behaviour followed this build: [K700's margin](bugs/K700-second-replay-after-a-collapse.md) was narrowed.
+
+`herding` and `rated_region_loss` ran on seed 52011 only, and met every target. The figure of cb43185 beside the latter is K273's, on another seed.
 
 `extra/world_wide` was started at full size on 4af49909 and stopped at 4 of its 20 s, after 40 minutes on a busy machine. Its first minutes ran at 0.55 million datagrams a second on 16 threads, which extrapolates to 9 core-hours in all.

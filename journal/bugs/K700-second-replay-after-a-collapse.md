@@ -37,4 +37,8 @@ A neighbour that crashes within 400 ms of a collapse of its trunk loses the audi
 | `herd_with_further_faults`, 6 seeds | | 10.4 | 12.6 |
 | `herding_small`, 3 seeds | | 0 | 0 |
 
+The first version let every replay around an overloaded hop wait until 50 ms were left, and failed `reproductions/trunk_beside_tcp`. There the detours are sibling trunks behind the same queue of 200 ms.
+On seeds 1, 5 and 7 of 8 it had 1.4, 1.4 and 11% bad windows, against 0, 0 and 2.6% with 120 ms. Skipping the second replay had no effect there. Only detours through a third region now get the
+smaller margin, which restores those three seeds and leaves seeds 1 to 6 of the 300 calls unchanged. The table above is of the first version.
+
 What remains: a detour with a queue refuses duplicates, although around a collapsed hop they are the only copy that can arrive.
