@@ -493,6 +493,7 @@ Of 212 cases, 193 passed at first, with up to six at a time on four busy cores.
 | Frames a second, of 30 | 30.0, 29.4 | 30.0, 30.1 | 29.9, 29.3 |
 
 Both callers stayed `connected`. `status` named the dead relay, but for the clock it named the one true relay, which the two stepped ones [outvote](bugs/K670-corrected-clocks-stay-contradicted.md).
+In a fourth call, on db451a4d, it named the stepped relays, 0.2% of the audio was concealed, and no video froze. The upgrade passed on that commit too.
 
 **All scenarios**, on the code of 7915e42e, with 8 cores each and one run each: 28 of 29 pass. `severe_cpu_shortage` [keeps no call whole](bugs/K701-severe-cpu-shortage-keeps-no-call.md).
 The totals leave out `negative_control`.
@@ -506,5 +507,5 @@ The totals leave out `negative_control`.
 | No silent starvation | All 9,533 bad windows were reported. |
 | Admissions hold | 131,568 requests, all linearizable |
 
-**The cases of known bugs** ran on several builds up to the code of 7915e42e, on busy cores. 195 passed. K272 fails, with one of 32 flows at 96.9%, and one case of K77 could not measure.
-That is not the whole list of 212.
+**The cases of known bugs** ran on several builds up to the code of 7915e42e, on busy cores. 195 passed. K272 failed on 3ddf9e61, with one of 32 flows at 96.9%, and was not run after 6e2cb292; one case of K77 could not measure.
+K11, K26, K36, K103, K105 to K108, K138, K263 and K273 did not run.

@@ -63,3 +63,14 @@ One change of behaviour followed this build: [K700's margin](bugs/K700-second-re
 `herding` and `rated_region_loss` ran on seed 52011 only, and met every target. The figure of cb43185 beside the latter is K273's, on another seed.
 
 `extra/world_wide` was started at full size on 4af49909 and stopped at 4 of its 20 s, after 40 minutes on a busy machine. Its first minutes ran at 0.55 million datagrams a second on 16 threads, which extrapolates to 9 core-hours in all.
+
+## Calls per core
+
+Real processes on an idle 32-core AMD EPYC virtual machine, with two relays. `bench/forwarding/compare.py` searched for each contender's most calls that keep quality. The builds alternated, and no run was invalid.
+
+| Build | Calls per core (calls) | Coturn | Ratio |
+|---|---|---|---|
+| cb43185 | 293 (429), 265 (362), 263 (315) | 107, 95, 97 | 2.74, 2.77, 2.72 |
+| 7915e42e | 248 (373), 243 (379), 255 (393) | 110, 104, 106 | 2.25, 2.34, 2.41 |
+
+The goal of 4.5 is missed, and the release is slower than cb43185. One final run of 7915e42e lost quality at 439 calls, and one of coturn at 200. One relay and veth were not measured.

@@ -83,3 +83,5 @@ A third model, which wrote none of these changes, reviewed them. Its own restora
 
 Five of the seven scenarios are `large_key_frame_on_a_long_narrow_path`, `late_clock_step_on_a_long_call`, `policed_audio_overload`, `rise_to_severe_access_loss` and `undetectable_false_clock_bound`.
 The other two are `audio_continues_with_clock_faults_near_the_deadline` and `callers_bypass_a_policed_trunk_just_after_loss`.
+
+With its restored workload, `SharedLongQueueTest` passes its own seeds, but 1 of 16 seeds is under 98% (96.5%), against none on cb43185 (simulated).

@@ -12,3 +12,4 @@ My first guess was fe16a0a4, which queries the socket's backlog less often. Four
 | 4af49909, before both | **0**, **12**, 51, 38 |
 
 So the failure is older and intermittent. It was not traced. These runs do not replace the failed one, and the check is unchanged.
+Other tests ran on four cores of one of the four core groups meanwhile.
