@@ -49,7 +49,7 @@ async def call_with_aiortc(servers: list[Any]) -> int:
     return sum(frame.pts < frames[0].pts + PACKET_COUNT * frame.samples for frame in frames)
 
 
-async def call_with_webrtcbin(servers: list[Any], has_backlog: bool = False) -> int:
+async def count_webrtcbin_packets(servers: list[Any], has_backlog: bool) -> int:
     """Counts from the first packet sent. With has_backlog, audio from before the handshake is sent too."""
     for name in ["Gst", "GstWebRTC"]:
         importlib.import_module("gi").require_version(name, "1.0")
@@ -119,8 +119,12 @@ async def call_with_webrtcbin(servers: list[Any], has_backlog: bool = False) -> 
     return len(set(sequences[1]).intersection(expected_sequences))
 
 
+async def call_with_webrtcbin(servers: list[Any]) -> int:
+    return await count_webrtcbin_packets(servers, has_backlog=False)
+
+
 async def call_with_webrtcbin_backlog(servers: list[Any]) -> int:
-    return await call_with_webrtcbin(servers, has_backlog=True)
+    return await count_webrtcbin_packets(servers, has_backlog=True)
 
 
 class Echo(asyncio.DatagramProtocol):
