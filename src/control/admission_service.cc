@@ -147,14 +147,28 @@ class AdmissionService::Implementation {
     if (entry == nullptr) {
       return request.method == CallMethod::kPut ? create_call(now, wall_time, request) : make_not_found_reply();
     }
-    if (request.method == CallMethod::kPatch) return change_rates(now, wall_time, *entry, request);
-    CallRecord record = entry->get_record();
+    CallReply reply = request.method == CallMethod::kPatch ? change_rates(now, wall_time, *entry, request)
+                                                           : fetch_call(now, wall_time, *entry, request);
+    if (reply.outcome == CallOutcome::kOk) refresh_ticket_relays(now, reply.record);
+    return reply;
+  }
+
+  // For a reply only: the reservations stay with the relays of the admission.
+  void refresh_ticket_relays(Instant now, CallRecord& record) {
+    CallActivity& activity = ledger.get_calls().find_by_id(record.call_id)->activity;
+    const Placement placement = planner.choose_ticket_relays(now, record, activity);
+    // The stored placement no longer has every relay at which a caller can open the call.
+    if (std::exchange(record.placement, placement) != placement) activity.vacancy_time = kDistantPast;
+  }
+
+  CallReply fetch_call(Instant now, MeshTime wall_time, const CallEntry& entry, const CallRequest& request) {
+    CallRecord record = entry.get_record();
     if (request.method == CallMethod::kPut) {
       if (record.request_hash != hash_participants(request.participants)) {
         return make_error_reply(CallOutcome::kConflict, "conflict", "this call_id was admitted with another body");
       }
       // The backend may only now get the tickets, so ringing starts again.
-      refresh_activity(now, *entry);
+      refresh_activity(now, entry);
     }
     extend_grants(wall_time, record);
     return make_call_reply(CallOutcome::kOk, std::move(record));
@@ -470,7 +484,7 @@ void AdmissionService::become_leader(Instant now) {
   for (const auto& [id, state] : self.registry.get_relays()) {
     self.registry.set_reserved_caller_count(id, self.ledger.get_reservations().get_caller_count(id));
     if (!state.is_silent(now) && !self.membership.is_id_in_use(state.report))
-      self.membership.register_relay(state.report.contact, state.report.generation);
+      self.membership.register_report(state.report);
   }
   self.membership.register_unreporting_relays();
   self.membership.forget_unlisted_relays(now);
@@ -587,6 +601,7 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
     return reject_report(ReportRejection::kDirectoryFull);
   const uint32_t reserved_caller_count = self.ledger.get_reservations().get_caller_count(report.contact.id);
   const RelayState* state = self.registry.find_relay(report.contact.id);
+  const bool is_first_report = state == nullptr || state->report.incarnation != report.incarnation;
   if (state != nullptr && report.lost_status_change_count > state->report.lost_status_change_count)
     self.call_histories.record_loss();
   if (!self.registry.record_report(now, report, reserved_caller_count))
@@ -596,14 +611,27 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   for (const CallerStatusChange& change : report.status_changes)
     self.call_histories.add_status_change({change, self.get_event_time(report.contact.id, change.age_ms), now});
   if (!is_leader()) return std::nullopt;
-  self.membership.register_relay(report.contact, report.generation);
+  self.membership.register_report(report);
   self.match_active_calls(now, report);
   // A deposed leader has an older policy, and gets no confirmation.
   if (report.policy_version != self.ledger.get_policy_version() && !self.is_overloaded()) {
     self.run_when_confirmed(
         [&self, relay = report.contact.id] { self.outbox.set_policy(relay, self.ledger.get_confirmed_policy()); });
   }
-  return self.outbox.take_update(report, self.ledger.get_directory());
+  // A relay that has just started has no rules to lose, and should not call itself ready if it is drained.
+  if (is_first_report && report.policy_version == 0)
+    self.outbox.set_policy(report.contact.id, self.ledger.get_confirmed_policy());
+  ControlUpdate update = self.outbox.take_update(report, self.ledger.get_directory());
+  // The policy may have changed while the relay was cut off.
+  if (update.policy && *update.policy != self.ledger.get_confirmed_policy()) update.policy.reset();
+  return update;
+}
+
+void AdmissionService::record_refused_report(Instant now, std::optional<RelayId> sender, const IpAddress& source_ip) {
+  for (const auto& [id, contact] : *get_ledger().get_directory()) {
+    if (sender ? id == *sender : std::ranges::count(contact.addresses, source_ip, &SocketAddress::ip) > 0)
+      implementation_->registry.record_refused_report(now, id);
+  }
 }
 
 void AdmissionService::poll(Instant now) {
@@ -613,7 +641,10 @@ void AdmissionService::poll(Instant now) {
   implementation_->membership.observe_relays(now);
   if (!is_leader()) return;
   implementation_->membership.register_unreporting_relays();
-  if (!implementation_->write_error) implementation_->membership.expire_absent_relays(now);
+  if (!implementation_->write_error) {
+    implementation_->membership.store_region_delays(implementation_->planner.get_map());
+    implementation_->membership.expire_absent_relays(now);
+  }
   for (RelayRemoval& removal : std::exchange(implementation_->waiting_removals, {}))
     implementation_->remove_relay(now, std::move(removal));
   implementation_->release_abandoned_calls(now);
@@ -652,17 +683,23 @@ LiveSessionPage AdmissionService::list_live_sessions(CallId first_call_id) {
 
 size_t AdmissionService::get_call_count() const { return get_ledger().get_calls().get_call_count(); }
 
+bool AdmissionService::accepts_callers(Instant now, const RelayState& state) const {
+  return get_relay_registry().accepts_callers(now, state) &&
+         !get_ledger().get_policy().drains_relay(state.report.contact);
+}
+
 size_t AdmissionService::count_live_relays(Instant now) const {
   const RelayRegistry& registry = get_relay_registry();
   return std::count_if(registry.get_relays().begin(), registry.get_relays().end(),
-                       [&](const auto& relay) { return registry.accepts_callers(now, relay.second); });
+                       [&](const auto& relay) { return accepts_callers(now, relay.second); });
 }
 
 size_t AdmissionService::count_relays_without_policy(Instant now) const {
   const RelayRegistry& registry = get_relay_registry();
-  return std::ranges::count_if(registry.get_relays(), [&](const auto& relay) {
-    return registry.is_running(now, relay.second) &&
-           relay.second.report.policy_version != get_ledger().get_policy_version();
+  return std::ranges::count_if(*get_ledger().get_directory(), [&](const auto& entry) {
+    const RelayState* state = registry.find_relay(entry.first);
+    if (state == nullptr || registry.is_refused(now, entry.first)) return registry.is_in_contact(now, entry.first);
+    return registry.is_running(now, *state) && state->report.policy_version != get_ledger().get_policy_version();
   });
 }
 

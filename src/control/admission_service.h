@@ -77,11 +77,15 @@ class AdmissionService {
 
   // Returns the reply for the relay; nullopt on a follower.
   std::optional<ControlUpdate> receive_load_report(Instant now, const LoadReport& report);
+  // For a report that could not be opened. Its relay runs, so it does not expire. Without an authenticated sender, that
+  // holds for the relays that advertise source_ip.
+  void record_refused_report(Instant now, std::optional<RelayId> sender, const IpAddress& source_ip);
   // Called at least every 100 ms. Releases abandoned calls, so take_batch follows.
   void poll(Instant now);
 
   size_t get_call_count() const;
-  // The relays that can be given callers.
+  // Whether the relay can be given callers, and how many relays can.
+  bool accepts_callers(Instant now, const RelayState& state) const;
   size_t count_live_relays(Instant now) const;
   // The running relays that have not reported the policy of get_ledger.
   size_t count_relays_without_policy(Instant now) const;

@@ -11,6 +11,20 @@ constexpr uint8_t kBatchVersion = 1;
 constexpr size_t kOperationHeaderSize = 3;
 // Above a contact with two IPv6 addresses and names of kMaxNameSize.
 constexpr size_t kMaxContactSize = 256;
+// Below the limit of an operation.
+constexpr size_t kMaxHistoryPartSize = 60'000;
+
+// Its number is not one of TrafficPolicy's.
+struct HistoryPart {
+  std::optional<ByteVector> bytes;
+
+  auto tie_fields() { return std::tuple(field<15>(bytes)); }
+};
+
+std::optional<ByteVector> find_history_part(uint8_t type, Bytes content) {
+  if (static_cast<OperationType>(type) != OperationType::kPutPolicy) return std::nullopt;
+  return decode_message<HistoryPart>(content).value_or(HistoryPart()).bytes;
+}
 
 std::optional<LedgerOperation> parse_operation(uint8_t type, Bytes content) {
   ByteReader reader(content);
@@ -52,13 +66,26 @@ std::optional<ParsedBatch> parse_batch(Bytes bytes) {
   ByteReader reader(content);
   if (reader.read<uint8_t>() != kBatchVersion) return std::nullopt;
   ParsedBatch batch{.sequence = reader.read<uint64_t>()};
+  std::optional<ByteVector> history_bytes;
   while (reader.get_remaining_size() > 0) {
     const auto type = reader.read<uint8_t>();
-    std::optional<LedgerOperation> operation = parse_operation(type, reader.read_bytes(reader.read<uint16_t>()));
+    const Bytes operation_bytes = reader.read_bytes(reader.read<uint16_t>());
+    if (const std::optional<ByteVector> part = find_history_part(type, operation_bytes)) {
+      if (!history_bytes) history_bytes.emplace();
+      history_bytes->insert(history_bytes->end(), part->begin(), part->end());
+      continue;
+    }
+    if (history_bytes) {
+      std::optional<FleetHistory> history = decode_message<FleetHistory>(*history_bytes);
+      if (!history) return std::nullopt;
+      batch.operations.emplace_back(std::move(*history));
+      history_bytes.reset();
+    }
+    std::optional<LedgerOperation> operation = parse_operation(type, operation_bytes);
     if (!operation) return std::nullopt;
     batch.operations.push_back(std::move(*operation));
   }
-  if (!reader.is_complete() || batch.sequence == 0) return std::nullopt;
+  if (!reader.is_complete() || batch.sequence == 0 || history_bytes) return std::nullopt;
   return batch;
 }
 
@@ -79,6 +106,17 @@ void BatchBuilder::add_put_fleet_state(const FleetState& state) {
 
 void BatchBuilder::add_put_policy(const TrafficPolicy& policy) {
   add_operation(OperationType::kPutPolicy, encode_message(policy));
+}
+
+void BatchBuilder::add_put_fleet_history(const FleetHistory& history, const TrafficPolicy& policy) {
+  const ByteVector bytes = encode_message(history);
+  Bytes remaining = bytes;
+  do {
+    const Bytes part = remaining.first(std::min(remaining.size(), kMaxHistoryPartSize));
+    add_operation(OperationType::kPutPolicy, encode_message(HistoryPart{ByteVector(part.begin(), part.end())}));
+    remaining = remaining.subspan(part.size());
+  } while (!remaining.empty());
+  add_put_policy(policy);
 }
 
 ByteVector BatchBuilder::finish_batch(uint64_t sequence) {

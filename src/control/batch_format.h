@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "control/call_record.h"
+#include "control/fleet_history.h"
 #include "control/fleet_state.h"
 #include "wire/traffic_policy.h"
 
@@ -21,11 +22,12 @@ enum class OperationType : uint8_t {
   // A RelayId.
   kDeleteRelay,
   // A shard index. The operations since the previous checkpoint have written every record of that shard and, for shard
-  // 0, every relay, the FleetState and the TrafficPolicy.
+  // 0, every relay, the FleetState, the FleetHistory and the TrafficPolicy.
   kCheckpoint,
   // A FleetState. A log without one has the default.
   kPutFleetState,
-  // A TrafficPolicy. A log without one has no rules.
+  // A TrafficPolicy. A log without one has no rules. Or a part of a FleetHistory, in a field that 0.3.0 skips, because
+  // that release refuses a batch with an unknown operation. The policy follows the last part.
   kPutPolicy,
 };
 
@@ -43,7 +45,7 @@ struct CheckpointOperation {
   uint16_t shard_index = 0;
 };
 using LedgerOperation = std::variant<PutCallOperation, DeleteCallOperation, RelayContact, DeleteRelayOperation,
-                                     CheckpointOperation, FleetState, TrafficPolicy>;
+                                     CheckpointOperation, FleetState, TrafficPolicy, FleetHistory>;
 
 struct ParsedBatch {
   uint64_t sequence = 0;
@@ -60,6 +62,8 @@ class BatchBuilder {
   void add_put_relay(const RelayContact& contact);
   void add_put_fleet_state(const FleetState& state);
   void add_put_policy(const TrafficPolicy& policy);
+  // Writes the unchanged policy too.
+  void add_put_fleet_history(const FleetHistory& history, const TrafficPolicy& policy);
   void add_delete_relay(RelayId relay) { add_integer_operation(OperationType::kDeleteRelay, relay); }
   void add_checkpoint(uint16_t shard_index) { add_integer_operation(OperationType::kCheckpoint, shard_index); }
 

@@ -62,14 +62,29 @@ std::optional<CallReply> CapacityPlanner::admit_rate_change(Instant now, const C
   return reserve_audio(now, changed, increase_kbit_s);
 }
 
+Placement CapacityPlanner::choose_ticket_relays(Instant now, const CallRecord& record, const CallActivity& activity) {
+  Placement placement = record.placement;
+  if (now - start_time_ <= kSilenceTimeout) return placement;
+  refresh_view(now);
+  for (size_t index = 0; index < placement.size(); ++index) {
+    const Participant& participant = record.participants[index];
+    if (const std::optional<RegionIndex> home = map_.find_region(participant.region)) {
+      placement[index] = replace_unusable_relays(map_, *home, placement[index], activity.last_relays,
+                                                 participant.turn_audio_types.has_value(), record.call_id);
+    }
+  }
+  return placement;
+}
+
 void CapacityPlanner::refresh_view(Instant now) {
   const bool changed = seen_change_count_ != registry_.get_change_count() || seen_directory_ != ledger_.get_directory();
+  if (std::exchange(seen_policy_version_, ledger_.get_policy_version()) != ledger_.get_policy_version())
+    invalidate_view();
   if (now - refresh_time_ < (changed ? kMinRefreshInterval : kRefreshInterval)) return;
   refresh_time_ = now;
   seen_change_count_ = registry_.get_change_count();
   seen_directory_ = ledger_.get_directory();
-  const RegionMap previous = std::exchange(
-      map_, RegionMap(now, *seen_directory_, registry_, config_.links, ledger_.get_fleet_state().former_regions));
+  const RegionMap previous = std::exchange(map_, RegionMap(now, ledger_, registry_, config_.links));
   if (!map_.has_same_regions(previous)) limits_.assign(map_.get_links().size(), {});
   for (size_t index = 0; index < limits_.size(); ++index)
     limits_[index].record_measurement(now, map_.get_links()[index]);

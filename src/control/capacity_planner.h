@@ -16,7 +16,10 @@ class CapacityPlanner {
   std::optional<CallReply> admit_call(Instant now, CallRecord& record);
   // The same for new rates of an admitted call.
   std::optional<CallReply> admit_rate_change(Instant now, const CallRecord& current, const CallRecord& changed);
+  // The relays for new tickets of an admitted call: record.placement, unless a caller would find too few of those live.
+  Placement choose_ticket_relays(Instant now, const CallRecord& record, const CallActivity& activity);
 
+  const RegionMap& get_map() const { return map_; }
   // Rebuilds the view of the mesh if it is out of date.
   void refresh_view(Instant now);
   // Called when the reservations change other than through this planner's decisions or releases.
@@ -38,6 +41,7 @@ class CapacityPlanner {
   Instant budget_time_ = kDistantPast;
   Instant refresh_time_ = kDistantPast;
   uint64_t seen_change_count_ = 0;
+  uint64_t seen_policy_version_ = 0;
   std::shared_ptr<const RelayDirectory> seen_directory_;
 };
 

@@ -71,14 +71,27 @@ void Ledger::delete_relay(RelayId relay) {
   const auto entry = directory.find(relay);
   // A relay that has returned at another address has a second entry until the first expires.
   const auto has_same_name = [&](const auto& other) { return other.second.name == entry->second.name; };
-  if (entry != directory.end() && std::ranges::count_if(directory, has_same_name) == 1) {
-    TrafficPolicy policy = get_policy();
-    const PolicyTarget target{PolicyScope::kRelay, entry->second.name};
-    std::erase_if(policy.rules, [&](const PolicyRule& rule) { return rule.target == target; });
-    put_policy(policy);
-  }
+  if (entry != directory.end() && std::ranges::count_if(directory, has_same_name) == 1)
+    delete_relay_rule(entry->second.name);
+  unlist_relay(relay);
+}
+
+void Ledger::unlist_relay(RelayId relay) {
   builder_.add_delete_relay(relay);
   erase_relay(relay);
+}
+
+void Ledger::delete_relay_rule(const std::string& relay_name) {
+  TrafficPolicy policy = get_policy();
+  const PolicyTarget target{PolicyScope::kRelay, relay_name};
+  std::erase_if(policy.rules, [&](const PolicyRule& rule) { return rule.target == target; });
+  put_policy(policy);
+}
+
+void Ledger::put_fleet_history(FleetHistory history) {
+  if (history == get_fleet_history()) return;
+  builder_.add_put_fleet_history(history, get_policy());
+  relays_.fleet_history = std::make_shared<FleetHistory>(std::move(history));
 }
 
 void Ledger::put_fleet_state(FleetState state) {
@@ -199,6 +212,8 @@ void Ledger::apply_operation(const LedgerOperation& operation) {
     erase_relay(removal->relay);
   } else if (const auto* fleet_state = std::get_if<FleetState>(&operation)) {
     relays_.fleet_state = std::make_shared<FleetState>(*fleet_state);
+  } else if (const auto* history = std::get_if<FleetHistory>(&operation)) {
+    relays_.fleet_history = std::make_shared<FleetHistory>(*history);
   } else if (const auto* policy = std::get_if<TrafficPolicy>(&operation)) {
     relays_.policy = std::make_shared<TrafficPolicy>(*policy);
     relays_.policy_version = policy->compute_version();
@@ -237,14 +252,20 @@ size_t Ledger::add_checkpoints() {
     }
     if (!add_shard_part()) break;
     spent += cost;
-    if (shard_index == 0) {
-      for (const auto& [id, contact] : *relays_.directory) builder_.add_put_relay(contact);
-      if (get_fleet_state() != FleetState()) builder_.add_put_fleet_state(get_fleet_state());
-      if (!get_policy().rules.empty()) builder_.add_put_policy(get_policy());
-    }
+    if (shard_index == 0) add_relay_tables();
     builder_.add_checkpoint(shard_index);
   }
   return shard_count;
+}
+
+void Ledger::add_relay_tables() {
+  for (const auto& [id, contact] : *relays_.directory) builder_.add_put_relay(contact);
+  if (get_fleet_state() != FleetState()) builder_.add_put_fleet_state(get_fleet_state());
+  if (get_fleet_history() != FleetHistory()) {
+    builder_.add_put_fleet_history(get_fleet_history(), get_policy());
+  } else if (!get_policy().rules.empty()) {
+    builder_.add_put_policy(get_policy());
+  }
 }
 
 // A call that was added since the checkpoint began is in the log already.

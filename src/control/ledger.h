@@ -36,6 +36,7 @@ class Ledger {
   // Never null, and replaced rather than modified.
   const std::shared_ptr<const RelayDirectory>& get_directory() const { return relays_.directory; }
   const FleetState& get_fleet_state() const { return *relays_.fleet_state; }
+  const FleetHistory& get_fleet_history() const { return *relays_.fleet_history; }
   const TrafficPolicy& get_policy() const { return *relays_.policy; }
   const TrafficPolicy& get_confirmed_policy() const { return *confirmed_relays_.policy; }
   uint64_t get_policy_version() const { return relays_.policy_version; }
@@ -54,6 +55,10 @@ class Ledger {
   void put_relay(const RelayContact& contact);
   // Also deletes its rule of the policy, which must not apply to a later relay of that name.
   void delete_relay(RelayId relay);
+  // The same, but the rule stays.
+  void unlist_relay(RelayId relay);
+  void delete_relay_rule(const std::string& relay_name);
+  void put_fleet_history(FleetHistory history);
   void put_fleet_state(FleetState state);
   void put_policy(const TrafficPolicy& policy);
 
@@ -73,6 +78,7 @@ class Ledger {
   struct RelayTables {
     std::shared_ptr<const RelayDirectory> directory = std::make_shared<RelayDirectory>();
     std::shared_ptr<const FleetState> fleet_state = std::make_shared<FleetState>();
+    std::shared_ptr<const FleetHistory> fleet_history = std::make_shared<FleetHistory>();
     std::shared_ptr<const TrafficPolicy> policy = std::make_shared<TrafficPolicy>();
     uint64_t policy_version = 0;
   };
@@ -96,6 +102,7 @@ class Ledger {
   void record_checkpoint(size_t shard_index);
   // Returns the number of shards written.
   size_t add_checkpoints();
+  void add_relay_tables();
   // Returns false if calls of the shard remain for the next batch.
   bool add_shard_part();
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "wire/turn_credential.h"
+
 namespace wovenline {
 namespace {
 
@@ -15,6 +17,102 @@ constexpr Duration kMaxSpillDelay = 75ms;
 // trunks, which fills datagrams and reveals losses sooner.
 constexpr double kCrossPlaneFactor = 1.25;
 constexpr uint32_t kCrossPlaneCallers = 8;
+
+// Lists the standbys and spares of a primary.
+class RelayLister {
+ public:
+  RelayLister(const RegionMap& map, uint64_t hash) : map_(map), regions_(map.get_regions()), hash_(hash) {}
+
+  RelayList list_relays(RegionIndex home_index, RegionIndex serving, RelayId primary) const {
+    const MeshRegion& home = regions_[home_index];
+    RelayList relays{primary};
+    add_live_relay(relays, serving, serving);
+    // The two nearest regions other than the primary's, which start with the caller's own after a spill.
+    InlineVector<RegionIndex, 2> others;
+    if (serving != home_index && !home.live_relays.empty()) others.push_back(home_index);
+    for (RegionIndex neighbour : home.neighbours) {
+      if (others.size() == decltype(others)::kCapacity) break;
+      if (neighbour != serving) others.push_back(neighbour);
+    }
+    if (!others.empty()) add_live_relay(relays, serving, others.front());
+    // A region that looks dead may only be cut off, and then its callers reach nothing else.
+    if (home.live_relays.empty() && !home.relays.empty()) relays.push_back(home.relays[hash_ % home.relays.size()].id);
+    add_live_relay(relays, serving, serving);
+    if (!others.empty()) add_live_relay(relays, serving, others.back());
+    if (!others.empty()) add_live_relay(relays, serving, others.front());
+    fill_spares(relays, home);
+    for (const size_t family_index : {0, 1}) add_missing_family(relays, home, family_index);
+    return relays;
+  }
+
+ private:
+  // Appends a live relay of region that is not listed yet, if possible one with a trunk to the primary. A standby
+  // without one delivers each duplicate of a protected flow itself, which doubles the audio on the caller's link. Both
+  // callers use the same hash, so in regions of equal size their standbys share a plane as their primaries do.
+  void add_live_relay(RelayList& relays, RegionIndex serving, RegionIndex region) const {
+    absl::InlinedVector<RelayId, 32> candidates;
+    const auto get_near_relay = [&](const auto& trunk) { return regions_[serving].relays[trunk.first].id; };
+    const auto& trunks = map_.get_link(serving, region).trunks;
+    for (auto trunk = std::ranges::lower_bound(trunks, relays.front(), {}, get_near_relay);
+         trunk != trunks.end() && get_near_relay(*trunk) == relays.front(); ++trunk) {
+      const RelayId relay = regions_[region].relays[trunk->second].id;
+      if (!relays.contains(relay)) candidates.push_back(relay);
+    }
+    if (candidates.empty()) {
+      std::ranges::copy_if(regions_[region].live_relays, std::back_inserter(candidates),
+                           [&](RelayId relay) { return !relays.contains(relay); });
+    }
+    if (!candidates.empty()) relays.push_back(candidates[combine_hashes(hash_, relays.size()) % candidates.size()]);
+  }
+
+  // A caller learns further relays only from one that it has reached, and may have only one address family.
+  void add_missing_family(RelayList& relays, const MeshRegion& home, size_t family_index) const {
+    const auto has_family = [&](RelayId relay) { return map_.get_relay(relay).has_family[family_index]; };
+    const auto is_live_with_family = [&](RelayId relay) { return has_family(relay) && map_.get_relay(relay).live; };
+    if (!map_.has_family(family_index) || std::ranges::any_of(relays, is_live_with_family)) return;
+    std::vector<RelayId> candidates;
+    const auto search_region = [&](const MeshRegion& region) {
+      if (candidates.empty()) std::ranges::copy_if(region.live_relays, std::back_inserter(candidates), has_family);
+    };
+    search_region(home);
+    for (const RegionIndex neighbour : home.neighbours) search_region(regions_[neighbour]);
+    std::ranges::for_each(regions_, search_region);
+    if (candidates.empty()) {
+      // A relay that is down may be restarting.
+      if (std::ranges::any_of(relays, has_family)) return;
+      for (const MeshRegion& region : regions_) {
+        for (const RegionRelay& relay : region.relays) {
+          if (relay.has_family[family_index]) candidates.push_back(relay.id);
+        }
+      }
+    }
+    if (relays.size() < RelayList::kCapacity) relays.push_back(kNoRelay);
+    relays[relays.size() - 1] = candidates[hash_ % candidates.size()];
+  }
+
+  // A relay that is down or cut off now may be the only one left when the caller needs a spare. Each round takes one
+  // relay of each region, nearest first.
+  void fill_spares(RelayList& relays, const MeshRegion& home) const {
+    // A draining relay may never report again, and a call is not released without the reports of its tickets' relays.
+    const bool omits_draining = relays.size() >= AttachmentList::kCapacity;
+    const auto add_spare = [&](const MeshRegion& region) {
+      for (size_t offset = 0; offset < region.relays.size() && relays.size() < RelayList::kCapacity; ++offset) {
+        const RelayId relay = region.relays[(hash_ % region.relays.size() + offset) % region.relays.size()].id;
+        if (omits_draining && map_.get_relay(relay).is_draining) continue;
+        if (!relays.contains(relay)) return relays.push_back(relay);
+      }
+    };
+    for (size_t previous_size = 0; previous_size < relays.size() && relays.size() < RelayList::kCapacity;) {
+      previous_size = relays.size();
+      add_spare(home);
+      for (RegionIndex neighbour : home.known_neighbours) add_spare(regions_[neighbour]);
+    }
+  }
+
+  const RegionMap& map_;
+  const std::vector<MeshRegion>& regions_;
+  uint64_t hash_;
+};
 
 class Placer {
  public:
@@ -39,8 +137,9 @@ class Placer {
       serving[index] = *region;
     }
     const std::array<RelayId, 2> primaries = choose_primaries(serving);
-    return Placement{list_relays(caller_regions[0], serving[0], primaries[0]),
-                     list_relays(caller_regions[1], serving[1], primaries[1])};
+    const RelayLister lister(map_, hash_);
+    return Placement{lister.list_relays(caller_regions[0], serving[0], primaries[0]),
+                     lister.list_relays(caller_regions[1], serving[1], primaries[1])};
   }
 
  private:
@@ -127,91 +226,6 @@ class Placer {
     return {near, find_least_loaded(second, 1, near)};
   }
 
-  // Appends a live relay of region that is not listed yet, if possible one with a trunk to the primary. A standby
-  // without one delivers each duplicate of a protected flow itself, which doubles the audio on the caller's link. Both
-  // callers use the same hash, so in regions of equal size their standbys share a plane as their primaries do.
-  void add_live_relay(RelayList& relays, RegionIndex serving, RegionIndex region) const {
-    absl::InlinedVector<RelayId, 32> candidates;
-    const auto get_near_relay = [&](const auto& trunk) { return regions_[serving].relays[trunk.first].id; };
-    const auto& trunks = map_.get_link(serving, region).trunks;
-    for (auto trunk = std::ranges::lower_bound(trunks, relays.front(), {}, get_near_relay);
-         trunk != trunks.end() && get_near_relay(*trunk) == relays.front(); ++trunk) {
-      const RelayId relay = regions_[region].relays[trunk->second].id;
-      if (!relays.contains(relay)) candidates.push_back(relay);
-    }
-    if (candidates.empty()) {
-      std::ranges::copy_if(regions_[region].live_relays, std::back_inserter(candidates),
-                           [&](RelayId relay) { return !relays.contains(relay); });
-    }
-    if (!candidates.empty()) relays.push_back(candidates[combine_hashes(hash_, relays.size()) % candidates.size()]);
-  }
-
-  RelayList list_relays(RegionIndex home_index, RegionIndex serving, RelayId primary) const {
-    const MeshRegion& home = regions_[home_index];
-    RelayList relays{primary};
-    add_live_relay(relays, serving, serving);
-    // The two nearest regions other than the primary's, which start with the caller's own after a spill.
-    InlineVector<RegionIndex, 2> others;
-    if (serving != home_index && !home.live_relays.empty()) others.push_back(home_index);
-    for (RegionIndex neighbour : home.neighbours) {
-      if (others.size() == decltype(others)::kCapacity) break;
-      if (neighbour != serving) others.push_back(neighbour);
-    }
-    if (!others.empty()) add_live_relay(relays, serving, others.front());
-    // A region that looks dead may only be cut off, and then its callers reach nothing else.
-    if (home.live_relays.empty() && !home.relays.empty()) relays.push_back(home.relays[hash_ % home.relays.size()].id);
-    add_live_relay(relays, serving, serving);
-    if (!others.empty()) add_live_relay(relays, serving, others.back());
-    if (!others.empty()) add_live_relay(relays, serving, others.front());
-    fill_spares(relays, home);
-    for (const size_t family_index : {0, 1}) add_missing_family(relays, home, family_index);
-    return relays;
-  }
-
-  // A caller learns further relays only from one that it has reached, and may have only one address family.
-  void add_missing_family(RelayList& relays, const MeshRegion& home, size_t family_index) const {
-    const auto has_family = [&](RelayId relay) { return map_.get_relay(relay).has_family[family_index]; };
-    const auto is_live_with_family = [&](RelayId relay) { return has_family(relay) && map_.get_relay(relay).live; };
-    if (!map_.has_family(family_index) || std::ranges::any_of(relays, is_live_with_family)) return;
-    std::vector<RelayId> candidates;
-    const auto search_region = [&](const MeshRegion& region) {
-      if (candidates.empty()) std::ranges::copy_if(region.live_relays, std::back_inserter(candidates), has_family);
-    };
-    search_region(home);
-    for (const RegionIndex neighbour : home.neighbours) search_region(regions_[neighbour]);
-    std::ranges::for_each(regions_, search_region);
-    if (candidates.empty()) {
-      // A relay that is down may be restarting.
-      if (std::ranges::any_of(relays, has_family)) return;
-      for (const MeshRegion& region : regions_) {
-        for (const RegionRelay& relay : region.relays) {
-          if (relay.has_family[family_index]) candidates.push_back(relay.id);
-        }
-      }
-    }
-    if (relays.size() < RelayList::kCapacity) relays.push_back(kNoRelay);
-    relays[relays.size() - 1] = candidates[hash_ % candidates.size()];
-  }
-
-  // A relay that is down or cut off now may be the only one left when the caller needs a spare. Each round takes one
-  // relay of each region, nearest first.
-  void fill_spares(RelayList& relays, const MeshRegion& home) const {
-    // A draining relay may never report again, and a call is not released without the reports of its tickets' relays.
-    const bool omits_draining = relays.size() >= AttachmentList::kCapacity;
-    const auto add_spare = [&](const MeshRegion& region) {
-      for (size_t offset = 0; offset < region.relays.size() && relays.size() < RelayList::kCapacity; ++offset) {
-        const RelayId relay = region.relays[(hash_ % region.relays.size() + offset) % region.relays.size()].id;
-        if (omits_draining && map_.get_relay(relay).is_draining) continue;
-        if (!relays.contains(relay)) return relays.push_back(relay);
-      }
-    };
-    for (size_t previous_size = 0; previous_size < relays.size() && relays.size() < RelayList::kCapacity;) {
-      previous_size = relays.size();
-      add_spare(home);
-      for (RegionIndex neighbour : home.known_neighbours) add_spare(regions_[neighbour]);
-    }
-  }
-
   const RegionMap& map_;
   const std::vector<MeshRegion>& regions_;
   const Reservations& reservations_;
@@ -228,6 +242,29 @@ std::variant<Placement, PlacementFailure> place_call(const RegionMap& map, const
                                                      std::array<RegionIndex, 2> caller_regions, double audio_kbit_s,
                                                      uint32_t caller_cost, uint64_t hash) {
   return Placer(map, reservations, budget, audio_kbit_s, caller_cost, hash).place_call(caller_regions);
+}
+
+RelayList replace_unusable_relays(const RegionMap& map, RegionIndex home, const RelayList& relays,
+                                  std::span<const RelayId> carrying_relays, bool uses_turn, uint64_t hash) {
+  const std::vector<MeshRegion>& regions = map.get_regions();
+  if (regions[home].live_relays.empty() && regions[home].neighbours.empty()) return relays;
+  const RegionIndex serving = regions[home].live_relays.empty() ? regions[home].neighbours.front() : home;
+  const auto is_live = [&](RelayId relay) { return map.find_region_of_relay(relay) && map.get_relay(relay).live; };
+  const auto is_serving = [&](RelayId relay) { return is_live(relay) && map.find_region_of_relay(relay) == serving; };
+  // A TURN client gets only the first relays, and learns of no others.
+  const std::span<const RelayId> usable(relays.begin(),
+                                        std::min(relays.size(), uses_turn ? kMaxTurnRelayCount : SIZE_MAX));
+  if (uses_turn ? std::ranges::all_of(usable, is_live)
+                : is_live(relays.front()) || std::ranges::any_of(usable, is_serving))
+    return relays;
+  // The relay with the highest hash stays the same while others come and go.
+  RelayId primary =
+      std::ranges::max(regions[serving].live_relays, {}, [&](RelayId relay) { return combine_hashes(hash, relay); });
+  if (const auto carrier = std::ranges::find_if(carrying_relays, is_serving); carrier != carrying_relays.end())
+    primary = *carrier;
+  if (const auto survivor = std::ranges::find_if(usable, is_live); uses_turn && survivor != usable.end())
+    primary = *survivor;
+  return RelayLister(map, hash).list_relays(home, *map.find_region_of_relay(primary), primary);
 }
 
 }  // namespace wovenline

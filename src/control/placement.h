@@ -20,4 +20,9 @@ std::variant<Placement, PlacementFailure> place_call(const RegionMap& map, const
                                                      std::array<RegionIndex, 2> caller_regions, double audio_kbit_s,
                                                      uint32_t caller_cost, uint64_t hash);
 
+// Returns relays, which is the list of an admitted caller from the region home, or a new list if a caller would find no
+// live relay nearby in it. A TURN client needs a live standby too. A new list starts with a relay that has the call.
+RelayList replace_unusable_relays(const RegionMap& map, RegionIndex home, const RelayList& relays,
+                                  std::span<const RelayId> carrying_relays, bool uses_turn, uint64_t hash);
+
 }  // namespace wovenline

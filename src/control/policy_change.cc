@@ -22,7 +22,8 @@ std::optional<CallError> apply_policy_changes(const std::vector<PolicyChange>& c
   for (const PolicyChange& change : changes) {
     const PolicyTarget& target = change.target;
     auto rule = std::ranges::lower_bound(policy.rules, target, {}, &PolicyRule::target);
-    if (rule == policy.rules.end() || rule->target != target) rule = policy.rules.insert(rule, PolicyRule{target});
+    const bool is_new = rule == policy.rules.end() || rule->target != target;
+    if (is_new) rule = policy.rules.insert(rule, PolicyRule{target});
     if (change.is_drained) rule->is_drained = *change.is_drained;
     if (change.allows_transit) rule->excludes_transit = !*change.allows_transit;
     if (change.price) rule->price = change.price == kDefaultLinkPrice ? std::nullopt : change.price;
@@ -30,6 +31,7 @@ std::optional<CallError> apply_policy_changes(const std::vector<PolicyChange>& c
       policy.rules.erase(rule);
       continue;
     }
+    if (!is_new) continue;
     if (auto error = check_name(directory, target.scope, target.name)) return error;
     if (target.scope != PolicyScope::kLink) continue;
     if (auto error = check_name(directory, target.scope, target.other_name)) return error;

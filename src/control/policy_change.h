@@ -18,7 +18,7 @@ struct PolicyChange {
 };
 
 // Returns the reason if the changes are invalid, and policy is then unspecified. A rule whose fields all have their
-// defaults is removed; any other must name relays or regions of directory.
+// defaults is removed; a new one must name relays or regions of directory.
 std::optional<CallError> apply_policy_changes(const std::vector<PolicyChange>& changes, const RelayDirectory& directory,
                                               TrafficPolicy& policy);
 

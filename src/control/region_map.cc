@@ -45,17 +45,18 @@ void estimate_cpu_loads(MeshRegion& region, const RelayRegistry& registry) {
 
 }  // namespace
 
-RegionMap::RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
-                     const std::vector<ConfiguredLink>& configured_links, std::span<const std::string> former_regions) {
-  add_relays(now, directory, registry);
+RegionMap::RegionMap(Instant now, const Ledger& ledger, const RelayRegistry& registry,
+                     const std::vector<ConfiguredLink>& configured_links) {
+  add_relays(now, ledger, registry);
   for (const ConfiguredLink& link : configured_links) {
     for (const std::string& name : link.regions) add_region(name);
   }
-  for (const std::string& name : former_regions) add_region(name);
+  for (const std::string& name : ledger.get_fleet_state().former_regions) add_region(name);
   links_.resize(regions_.size() * regions_.size());
   add_measured_links(now, registry);
   for (const ConfiguredLink& link : configured_links) add_configured_link(link);
   add_former_links(registry);
+  for (const RegionDelay& stored : ledger.get_fleet_history().region_delays) add_stored_delay(stored);
   for (size_t index = 0; index < regions_.size(); ++index) list_neighbours(index);
 }
 
@@ -82,7 +83,8 @@ std::optional<RegionIndex> RegionMap::add_region(const std::string& name) {
   return find_region(name);
 }
 
-void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const RelayRegistry& registry) {
+void RegionMap::add_relays(Instant now, const Ledger& ledger, const RelayRegistry& registry) {
+  const RelayDirectory& directory = *ledger.get_directory();
   if (!directory.empty()) relay_locations_.resize(directory.rbegin()->first + 1);
   for (const auto& [id, contact] : directory) {
     const std::optional<RegionIndex> region = is_placeholder(contact) ? std::nullopt : add_region(contact.region);
@@ -96,8 +98,9 @@ void RegionMap::add_relays(Instant now, const RelayDirectory& directory, const R
         relay.has_family[family_index] = has_family_[family_index] = true;
       }
     }
-    relay.is_draining = state != nullptr && state->report.draining;
-    if (state == nullptr || !registry.accepts_callers(now, *state)) continue;
+    // A relay that has just started or is cut off from the leader does not have its rule.
+    relay.is_draining = ledger.get_policy().drains_relay(contact) || (state != nullptr && state->report.draining);
+    if (state == nullptr || relay.is_draining || !registry.accepts_callers(now, *state)) continue;
     relay.live = true;
     relay.capacity_callers = state->report.capacity_callers;
     relay.cpu_capacity = state->report.cpu_capacity.value_or(relay.cpu_capacity);
@@ -167,6 +170,13 @@ void RegionMap::add_configured_link(const ConfiguredLink& configured) {
     if (configured.capacity) link->configured_capacity = configured.capacity;
     if (!link->delay) link->delay = configured.delay;
   }
+}
+
+void RegionMap::add_stored_delay(const RegionDelay& stored) {
+  const std::optional<RegionIndex> from = find_region(stored.region);
+  const std::optional<RegionIndex> to = find_region(stored.neighbour);
+  if (from && to && regions_[*from].live_relays.empty() && !find_delay(*from, *to))
+    get_mutable_link(*from, *to).delay = stored.delay;
 }
 
 void RegionMap::list_neighbours(RegionIndex index) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/admission_config.h"
-#include "control/call_reply.h"
+#include "control/ledger.h"
 #include "control/relay_registry.h"
 
 namespace wovenline {
@@ -29,7 +29,7 @@ struct RegionRelay {
   uint64_t cpu_capacity = UINT64_MAX;
   // IPv4 and IPv6. Both are false if it has been down for long.
   std::array<bool, 2> has_family{};
-  // Its last report was of a drain.
+  // The policy drains it, or its last report was of a drain.
   bool is_draining = false;
 };
 
@@ -60,8 +60,8 @@ struct MeshLink {
 class RegionMap {
  public:
   RegionMap() = default;
-  RegionMap(Instant now, const RelayDirectory& directory, const RelayRegistry& registry,
-            const std::vector<ConfiguredLink>& configured_links, std::span<const std::string> former_regions = {});
+  RegionMap(Instant now, const Ledger& ledger, const RelayRegistry& registry,
+            const std::vector<ConfiguredLink>& configured_links);
 
   const std::vector<MeshRegion>& get_regions() const { return regions_; }
   std::optional<RegionIndex> find_region(std::string_view name) const;
@@ -89,10 +89,11 @@ class RegionMap {
 
   MeshLink& get_mutable_link(RegionIndex from, RegionIndex to) { return links_[from * regions_.size() + to]; }
   std::optional<RegionIndex> add_region(const std::string& name);
-  void add_relays(Instant now, const RelayDirectory& directory, const RelayRegistry& registry);
+  void add_relays(Instant now, const Ledger& ledger, const RelayRegistry& registry);
   void add_measured_links(Instant now, const RelayRegistry& registry);
   void add_former_links(const RelayRegistry& registry);
   void add_configured_link(const ConfiguredLink& configured);
+  void add_stored_delay(const RegionDelay& stored);
   void list_neighbours(RegionIndex index);
 
   std::vector<MeshRegion> regions_;

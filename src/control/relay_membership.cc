@@ -1,13 +1,14 @@
 #include "control/relay_membership.h"
 
 #include "common/limit_counter.h"
-#include "control/region_map.h"
 #include "wire/relay_assignment.h"
 
 namespace wovenline {
 namespace {
 
 constexpr size_t kMaxFormerRegionCount = kMaxRegionCount / 2;
+// Of one region. Further neighbours are needed only if all of these are full or down.
+constexpr size_t kMaxStoredDelayCount = 16;
 
 const LimitCounter kDirectoryLimit("relay_directory",
                                    "relays that are down expire early, and if none is, new relays get no callers");
@@ -46,7 +47,8 @@ void RelayMembership::observe_relays(Instant now) {
     if (registry_.is_in_contact(now, id)) continue;
     // A silent region may be partitioned, unless it was drained.
     const RelayState* state = registry_.find_relay(id);
-    const bool needs_own_region = !is_placeholder(contact) && (state == nullptr || !state->report.draining);
+    const bool needs_own_region =
+        !is_placeholder(contact) && !(state != nullptr ? state->report.draining : is_drained(id));
     const bool is_observed = needs_own_region ? reporting_regions.contains(contact.region) : !reporting_regions.empty();
     absence_durations_[id] = previous_durations[id] + (is_observed ? interval : Duration::zero());
   }
@@ -63,9 +65,13 @@ void RelayMembership::forget_unlisted_relays(Instant now) {
 }
 
 std::optional<uint32_t> RelayMembership::assign_generation(Instant now, RelayContact contact) {
-  for (const auto& [id, listed_contact] : *ledger_.get_directory()) {
-    if (listed_contact.addresses != contact.addresses) continue;
-    if (const uint32_t generation = ledger_.get_fleet_state().get_generation(id)) return generation;
+  const std::shared_ptr<const RelayDirectory> directory = ledger_.get_directory();
+  for (const auto& [id, listed_contact] : *directory) {
+    const uint32_t generation = ledger_.get_fleet_state().get_generation(id);
+    if (listed_contact.addresses != contact.addresses || generation == 0) continue;
+    // A host of another region that has got the addresses of a terminated relay must not inherit its name.
+    if (listed_contact.region == contact.region || registry_.is_in_contact(now, id)) return generation;
+    remove_relay(id);
   }
   if (!reserve_directory_entry(now)) return std::nullopt;
   uint32_t generation = ledger_.get_fleet_state().last_generation;
@@ -98,12 +104,24 @@ void RelayMembership::register_relay(const RelayContact& contact, uint32_t gener
   if (found == directory.end() ? !kDirectoryLimit.check_capacity(directory.size(), kMaxRelayCount)
                                : found->second == contact)
     return;
+  const std::optional<RelayContact> previous = found == directory.end() ? std::nullopt : std::optional(found->second);
   ledger_.put_relay(contact);
+  if (previous && !is_placeholder(*previous)) add_former_region(previous->region);
+  erase_expired_relays([&](const ExpiredRelay& expired) { return expired.contact.name == contact.name; },
+                       [&](const ExpiredRelay& expired) {
+                         return (expired.contact.id == contact.id && expired.generation == generation) ||
+                                expired.contact.addresses == contact.addresses;
+                       });
   if (generation == 0) return;
   FleetState state = ledger_.get_fleet_state();
   state.generations[contact.id] = generation;
   state.last_generation = std::max(state.last_generation, generation);
   ledger_.put_fleet_state(std::move(state));
+}
+
+void RelayMembership::register_report(const LoadReport& report) {
+  register_relay(report.contact, report.generation);
+  if (ledger_.get_directory()->contains(report.contact.id)) store_drain(report.contact.id, report.draining);
 }
 
 void RelayMembership::register_unreporting_relays() {
@@ -116,20 +134,10 @@ void RelayMembership::register_unreporting_relays() {
 void RelayMembership::remove_relay(RelayId relay) {
   const std::shared_ptr<const RelayDirectory> directory = ledger_.get_directory();
   ledger_.delete_relay(relay);
-  registry_.remove_relay(relay);
-  absence_durations_.erase(relay);
-  if (!directory->contains(relay) || is_placeholder(directory->at(relay))) return;
-  FleetState state = ledger_.get_fleet_state();
-  state.generations.erase(relay);
-  const std::string& region = directory->at(relay).region;
-  if (std::ranges::none_of(*ledger_.get_directory(),
-                           [&](const auto& entry) { return entry.second.region == region; })) {
-    std::erase(state.former_regions, region);
-    if (!kFormerRegionLimit.check_capacity(state.former_regions.size(), kMaxFormerRegionCount))
-      state.former_regions.erase(state.former_regions.begin());
-    state.former_regions.push_back(region);
-  }
-  ledger_.put_fleet_state(std::move(state));
+  forget_relay(directory->contains(relay) ? directory->at(relay) : make_placeholder_contact(relay));
+  if (directory->contains(relay) && !is_placeholder(directory->at(relay))) return;
+  erase_expired_relays([&](const ExpiredRelay& expired) { return expired.contact.id == relay; },
+                       [](const ExpiredRelay&) { return false; });
 }
 
 void RelayMembership::expire_absent_relays(Instant now) {
@@ -140,12 +148,90 @@ void RelayMembership::expire_absent_relays(Instant now) {
   }
 }
 
+void RelayMembership::store_region_delays(const RegionMap& map) {
+  const std::vector<RegionDelay>& stored = ledger_.get_fleet_history().region_delays;
+  std::vector<RegionDelay> delays;
+  for (size_t index = 0; index < map.get_regions().size(); ++index) {
+    const MeshRegion& region = map.get_regions()[index];
+    if (!region.live_relays.empty()) continue;
+    const size_t previous_size = delays.size();
+    std::ranges::copy_if(stored, std::back_inserter(delays),
+                         [&](const RegionDelay& entry) { return entry.region == region.name; });
+    // Drained relays still measure, and each change would be a write.
+    const size_t count = std::min(region.known_neighbours.size(), kMaxStoredDelayCount);
+    if (delays.size() - previous_size >= count) continue;
+    delays.resize(previous_size);
+    for (const RegionIndex neighbour : std::span(region.known_neighbours).first(count))
+      delays.push_back({region.name, map.get_regions()[neighbour].name, *map.find_delay(index, neighbour)});
+  }
+  if (delays == stored) return;
+  FleetHistory history = ledger_.get_fleet_history();
+  history.region_delays = std::move(delays);
+  ledger_.put_fleet_history(std::move(history));
+}
+
+bool RelayMembership::is_drained(RelayId relay) const {
+  return std::ranges::count(ledger_.get_fleet_history().drained_relays, relay) > 0;
+}
+
+void RelayMembership::store_drain(RelayId relay, bool is_draining) {
+  if (is_drained(relay) == is_draining) return;
+  FleetHistory history = ledger_.get_fleet_history();
+  std::erase(history.drained_relays, relay);
+  if (is_draining) history.drained_relays.push_back(relay);
+  ledger_.put_fleet_history(std::move(history));
+}
+
 void RelayMembership::expire_relay(Instant now, RelayId relay) {
-  remove_relay(relay);
+  const ExpiredRelay expired{ledger_.get_directory()->at(relay), ledger_.get_fleet_state().get_generation(relay)};
+  ledger_.unlist_relay(relay);
+  forget_relay(expired.contact);
   FleetState state = ledger_.get_fleet_state();
   ++state.expired_relay_count;
   ledger_.put_fleet_state(std::move(state));
   last_expiry_time_ = now;
+
+  // Only the last holder of a name with a rule is kept, so the size of the policy bounds the list.
+  FleetHistory history = ledger_.get_fleet_history();
+  const auto has_same_name = [&](const auto& entry) { return entry.second.name == expired.contact.name; };
+  if (std::ranges::none_of(*ledger_.get_directory(), has_same_name)) history.expired_relays.push_back(expired);
+  std::erase_if(history.expired_relays, [&](const ExpiredRelay& entry) {
+    const PolicyTarget target{PolicyScope::kRelay, entry.contact.name};
+    return !std::ranges::binary_search(ledger_.get_policy().rules, target, {}, &PolicyRule::target);
+  });
+  ledger_.put_fleet_history(std::move(history));
+}
+
+void RelayMembership::forget_relay(const RelayContact& contact) {
+  registry_.remove_relay(contact.id);
+  absence_durations_.erase(contact.id);
+  store_drain(contact.id, false);
+  if (is_placeholder(contact)) return;
+  FleetState state = ledger_.get_fleet_state();
+  state.generations.erase(contact.id);
+  ledger_.put_fleet_state(std::move(state));
+  add_former_region(contact.region);
+}
+
+void RelayMembership::add_former_region(const std::string& region) {
+  if (std::ranges::any_of(*ledger_.get_directory(), [&](const auto& entry) { return entry.second.region == region; }))
+    return;
+  FleetState state = ledger_.get_fleet_state();
+  std::erase(state.former_regions, region);
+  if (!kFormerRegionLimit.check_capacity(state.former_regions.size(), kMaxFormerRegionCount))
+    state.former_regions.erase(state.former_regions.begin());
+  state.former_regions.push_back(region);
+  ledger_.put_fleet_state(std::move(state));
+}
+
+void RelayMembership::erase_expired_relays(const std::function<bool(const ExpiredRelay&)>& selects,
+                                           const std::function<bool(const ExpiredRelay&)>& keeps_rule) {
+  FleetHistory history = ledger_.get_fleet_history();
+  for (const ExpiredRelay& expired : history.expired_relays) {
+    if (selects(expired) && !keeps_rule(expired)) ledger_.delete_relay_rule(expired.contact.name);
+  }
+  std::erase_if(history.expired_relays, selects);
+  ledger_.put_fleet_history(std::move(history));
 }
 
 }  // namespace wovenline

@@ -4,7 +4,7 @@
 
 #include "control/admission_config.h"
 #include "control/ledger.h"
-#include "control/relay_registry.h"
+#include "control/region_map.h"
 
 namespace wovenline {
 
@@ -33,13 +33,27 @@ class RelayMembership {
   bool reserve_directory_entry(Instant now);
   // Ignores a new relay while the directory is full.
   void register_relay(const RelayContact& contact, uint32_t generation);
+  // register_relay, and stores whether the relay is draining.
+  void register_report(const LoadReport& report);
   // Callers can move to a relay that has never reported, so later leaders must know it too.
   void register_unreporting_relays();
+  // Also ends the relay's rule of the policy, even after its expiry.
   void remove_relay(RelayId relay);
+  // Their rules of the policy stay.
   void expire_absent_relays(Instant now);
+  // Stores the delays to the nearest neighbours of each region without a live relay, since nothing measures them then.
+  void store_region_delays(const RegionMap& map);
 
  private:
+  bool is_drained(RelayId relay) const;
+  void store_drain(RelayId relay, bool is_draining);
   void expire_relay(Instant now, RelayId relay);
+  // contact has just left the directory.
+  void forget_relay(const RelayContact& contact);
+  void add_former_region(const std::string& region);
+  // Erases the expired relays that `selects`, and the rules of those for which `keeps_rule` is false.
+  void erase_expired_relays(const std::function<bool(const ExpiredRelay&)>& selects,
+                            const std::function<bool(const ExpiredRelay&)>& keeps_rule);
 
   const AdmissionConfig& config_;
   Ledger& ledger_;

@@ -117,6 +117,7 @@ void RelayRegistry::remove_relay(RelayId relay) {
   change_count_ += relays_.erase(relay);
   reached_relays_.erase(relay);
   assignment_times_.erase(relay);
+  refusal_times_.erase(relay);
   reachable_times_[relay] = kDistantPast;
 }
 
@@ -152,9 +153,16 @@ bool RelayRegistry::has_complete_reports(RelayId relay, Instant start_time) cons
          std::ranges::max(state->series, {}, &ReportSeries::complete_time).complete_time <= start_time;
 }
 
+bool RelayRegistry::is_refused(Instant now, RelayId relay) const {
+  const auto refusal = refusal_times_.find(relay);
+  const RelayState* state = find_relay(relay);
+  return refusal != refusal_times_.end() && now - refusal->second <= kSilenceTimeout &&
+         (state == nullptr || state->is_silent(now));
+}
+
 bool RelayRegistry::is_in_contact(Instant now, RelayId relay) const {
   const RelayState* state = find_relay(relay);
-  return is_reachable(now, relay) || (state != nullptr && !state->is_silent(now));
+  return is_reachable(now, relay) || (state != nullptr && !state->is_silent(now)) || is_refused(now, relay);
 }
 
 bool RelayRegistry::is_running(Instant now, const RelayState& state) const {

@@ -61,6 +61,8 @@ class RelayRegistry {
   bool record_report(Instant now, const LoadReport& report, uint32_t reserved_caller_count);
   // The relay has just got a new ID, so it has carried no call until now.
   void record_assignment(Instant now, RelayId relay) { assignment_times_[relay] = now; }
+  // The relay runs, but this node cannot use its reports, because of their version or key. It is in the directory.
+  void record_refused_report(Instant now, RelayId relay) { refusal_times_[relay] = now; }
   // For a report that arrived before the ledger was complete. The relay has reported.
   void set_reserved_caller_count(RelayId relay, uint32_t count) { relays_.at(relay).reserved_caller_count = count; }
   void remove_relay(RelayId relay);
@@ -76,7 +78,9 @@ class RelayRegistry {
   Instant get_reachable_time(RelayId relay) const { return reachable_times_[relay]; }
   // Whether this node has every report that the relay made from start_time to its latest, with no restart between.
   bool has_complete_reports(RelayId relay, Instant start_time) const;
-  // Whether the relay reports or is reachable.
+  // Whether a report of the relay has just been refused, and none has just been accepted.
+  bool is_refused(Instant now, RelayId relay) const;
+  // Whether the relay reports, even in vain, or is reachable.
   bool is_in_contact(Instant now, RelayId relay) const;
   // Whether the relay runs, by its own reports or by those of its neighbours.
   bool is_running(Instant now, const RelayState& state) const;
@@ -94,6 +98,7 @@ class RelayRegistry {
   std::set<RelayId> reached_relays_;
   // Of the relays that have not reported since.
   std::map<RelayId, Instant> assignment_times_;
+  std::map<RelayId, Instant> refusal_times_;
   uint64_t change_count_ = 0;
 };
 

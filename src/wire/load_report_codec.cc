@@ -21,17 +21,23 @@ ByteVector seal_message(std::string_view label, const Message& message, const Me
   return sealed;
 }
 
-template <typename Message>
-std::optional<Message> open_message(std::string_view label, Bytes sealed, const MeshKeys& keys) {
+std::optional<Bytes> open_content(std::string_view label, uint8_t expected_version, Bytes sealed,
+                                  const MeshKeys& keys) {
   const Bytes authenticated = sealed.first(sealed.size() - std::min(sealed.size(), sizeof(SecretKey)));
   ByteReader reader(authenticated);
   const auto version = reader.read<uint8_t>();
   const MeshKey* key = keys.find_key(reader.read<KeyId>());
-  if (!reader.is_valid() || version != kWireVersion || key == nullptr ||
+  if (!reader.is_valid() || version != expected_version || key == nullptr ||
       !compare_in_constant_time(derive_key(key->secret, label, {authenticated}), sealed.last(sizeof(SecretKey)))) {
     return std::nullopt;
   }
-  return decode_message<Message>(reader.read_remaining());
+  return reader.read_remaining();
+}
+
+template <typename Message>
+std::optional<Message> open_message(std::string_view label, Bytes sealed, const MeshKeys& keys) {
+  const std::optional<Bytes> content = open_content(label, kWireVersion, sealed, keys);
+  return content ? decode_message<Message>(*content) : std::nullopt;
 }
 
 }  // namespace
@@ -42,6 +48,12 @@ ByteVector seal_load_report(const LoadReport& report, const MeshKeys& keys) {
 
 std::optional<LoadReport> open_load_report(Bytes sealed_report, const MeshKeys& keys) {
   return open_message<LoadReport>(kReportLabel, sealed_report, keys);
+}
+
+std::optional<RelayId> find_version_2_sender(Bytes sealed_report, const MeshKeys& keys) {
+  ByteReader reader(open_content(kReportLabel, 2, sealed_report, keys).value_or(Bytes()));
+  const RelayId sender = read_contact(reader).id;
+  return reader.is_valid() ? std::optional(sender) : std::nullopt;
 }
 
 ByteVector seal_control_update(const ControlUpdate& update, const MeshKeys& keys) {

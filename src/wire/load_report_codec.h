@@ -16,6 +16,8 @@ inline constexpr size_t kMaxLoadReportSize = 4 << 20;
 ByteVector seal_load_report(const LoadReport& report, const MeshKeys& keys);
 // Returns nullopt for an unknown version or key ID, or for damaged or malformed bytes.
 std::optional<LoadReport> open_load_report(Bytes sealed_report, const MeshKeys& keys);
+// The sender of an authentic report of wire version 2, which is otherwise unreadable.
+std::optional<RelayId> find_version_2_sender(Bytes sealed_report, const MeshKeys& keys);
 
 ByteVector seal_control_update(const ControlUpdate& update, const MeshKeys& keys);
 // Returns nullopt as open_load_report does.

@@ -160,6 +160,20 @@ TEST_P(TicketPropertyTest, LoadReportAndUpdateSurviveSealingAndOpenOnlyIntact) {
   expect_damage_rejected(seal_control_update(update, keys_), open_control_update);
 }
 
+TEST(LoadReportCodecTest, Version2ReportNamesOnlyAnAuthenticSender) {
+  const MeshKeys keys{{{.id = 1, .secret = {1}}}};
+  ByteVector sealed(100);
+  ByteWriter writer(sealed);
+  writer.write<uint8_t>(2);
+  writer.write<KeyId>(1);
+  write_contact(writer, {.id = 7, .name = "a-0", .region = "a"});
+  const SecretKey mac = derive_key(keys.get_active_key().secret, "load report", {sealed});
+  sealed.insert(sealed.end(), mac.begin(), mac.end());
+  EXPECT_FALSE(open_load_report(sealed, keys));
+  EXPECT_EQ(find_version_2_sender(sealed, keys), 7);
+  EXPECT_FALSE(find_version_2_sender(sealed, {{{.id = 1, .secret = {2}}}}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TicketPropertyTest, testing::Values(1, 2, 3));
 
 }  // namespace

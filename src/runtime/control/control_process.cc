@@ -138,6 +138,7 @@ class ControlNode {
         return {.is_authenticated = true,
                 .max_body_size = path == kLoadReportPath ? kMaxLoadReportSize : kMaxApiBodySize};
       status_pages_.count_load_report(false);
+      record_refused_report(request);
       return {make_unauthorized_response("the relay's first mesh key is not in this node's mesh_key_file")};
     }
     if (path.starts_with("/internal/")) {
@@ -196,8 +197,10 @@ class ControlNode {
     const std::optional<LoadReport> report =
         open_load_report(to_bytes(request.body), config_.get_config()->admission.keys);
     status_pages_.count_load_report(report.has_value());
-    if (!report)
+    if (!report) {
+      if (request.get_path() == kLoadReportPath) record_refused_report(request);
       return respond(make_unauthorized_response("the load report is malformed or is not sealed with a known mesh key"));
+    }
     const PeerExchange::ReportRouting routing =
         peer_exchange_.route_report(report->contact.id, request.body, request.get_path() == kLoadReportPath);
     HttpResponse own_response = routing.is_duplicate ? make_report_response("") : apply_load_report(*report);
@@ -210,6 +213,12 @@ class ControlNode {
         if (--*pending_count == 0) respond(make_report_response(""));
       });
     }
+  }
+
+  void record_refused_report(const HttpRequest& request) {
+    const auto sender = find_version_2_sender(to_bytes(request.body), config_.get_config()->admission.keys);
+    replicator_.modify_service(
+        [&](AdmissionService& service, Instant now) { service.record_refused_report(now, sender, request.source_ip); });
   }
 
   HttpResponse apply_load_report(const LoadReport& report) {

@@ -49,6 +49,7 @@ json describe_relay(const MeshSnapshot::Relay& relay, ViewValidity validity) {
           {"state", is_known ? relay.state : "unknown"},
           {"is_stale", !is_current(relay)},
           {"is_duplicated", relay.is_duplicated},
+          {"is_refused", relay.is_refused},
           {"report_age_ms", relay.report_age ? json(*relay.report_age / 1ms) : json()},
           {"capacity_callers", make_optional_value(is_known, report.capacity_callers)},
           {"reserved_callers", make_optional_value(validity.has_current_ledger, relay.reserved_caller_count)},
@@ -240,12 +241,14 @@ MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
     MeshSnapshot::Relay& relay = snapshot.relays[id];
     relay = {.contact = state.report.contact, .report_age = now - state.report_time, .report = state.report};
     relay.is_duplicated = !state.is_silent(now) && state.is_duplicated();
+    const bool is_draining = state.report.draining || service.get_ledger().get_policy().drains_relay(relay.contact);
     if (registry.is_running(now, state))
-      relay.state = state.report.draining ? "draining" : state.report.ready ? "ready" : "starting";
+      relay.state = is_draining ? "draining" : state.report.ready ? "ready" : "starting";
   }
   for (auto& [id, relay] : snapshot.relays) {
     relay.reserved_caller_count = service.get_ledger().get_reservations().get_caller_count(id);
-    if (!relay.report_age && registry.is_reachable(now, id)) relay.state = "unknown";
+    relay.is_refused = registry.is_refused(now, id);
+    if (relay.is_refused || (!relay.report_age && registry.is_reachable(now, id))) relay.state = "unknown";
   }
   return snapshot;
 }

@@ -18,6 +18,8 @@ struct MeshSnapshot {
     std::optional<Duration> report_age;
     LoadReport report;
     bool is_duplicated = false;
+    // See RelayRegistry::is_refused.
+    bool is_refused = false;
   };
 
   std::map<RelayId, Relay> relays;

@@ -159,7 +159,11 @@ void add_relay_problems(const json& relay, bool is_view_complete, Problems& prob
   const std::string state = relay.at("state");
   if (relay.value("is_duplicated", false))
     problems.push_back(subject + " runs more than once: several processes report with its ID.");
-  if (state == "unknown" || (state == "ready" && relay.value("is_stale", false))) {
+  if (relay.value("is_refused", false)) {
+    problems.push_back(subject +
+                       " runs, but its reports are refused. No abandoned call is released meanwhile; upgrade it if its "
+                       "release is before 0.3.0, or install the present mesh keys.");
+  } else if (state == "unknown" || (state == "ready" && relay.value("is_stale", false))) {
     if (is_view_complete)
       problems.push_back(subject +
                          " has working trunks, but no control node receives its reports. No abandoned call is released "
