@@ -17,12 +17,16 @@ void remove_expired(Instant now, Entries& entries) {
 }  // namespace
 
 StunError TurnAllocation::add_permissions(Instant now, std::span<const SocketAddress> peers) {
+  return extend_permissions(now, peers, kPermissionLifetime);
+}
+
+StunError TurnAllocation::extend_permissions(Instant now, std::span<const SocketAddress> peers, Duration lifetime) {
   auto permissions = permissions_;
   remove_expired(now, permissions);
   for (const SocketAddress& peer : peers) {
     auto known = std::ranges::find(permissions, peer.ip, &Permission::ip);
-    if (known == permissions.end()) known = permissions.insert(known, Permission{peer.ip});
-    known->expiry_time = now + kPermissionLifetime;
+    if (known == permissions.end()) known = permissions.insert(known, Permission{peer.ip, now});
+    known->expiry_time = std::max(known->expiry_time, now + lifetime);
   }
   if (permissions.size() > kMaxPeerCount) return StunError::kInsufficientCapacity;
   permissions_ = std::move(permissions);
@@ -39,7 +43,8 @@ StunError TurnAllocation::bind_channel(Instant now, uint16_t number, const Socke
   auto known = std::ranges::find(channels_, number, &Channel::number);
   if (known != std::ranges::find(channels_, peer, &Channel::peer)) return StunError::kBadRequest;
   if (known == channels_.end() && channels_.size() == kMaxPeerCount) return StunError::kInsufficientCapacity;
-  if (const StunError error = add_permissions(now, {&peer, 1}); error != StunError::kNone) return error;
+  if (const StunError error = extend_permissions(now, {&peer, 1}, kChannelLifetime); error != StunError::kNone)
+    return error;
   if (known == channels_.end()) known = channels_.insert(known, Channel{number, peer});
   known->expiry_time = now + kChannelLifetime;
   return StunError::kNone;

@@ -19,7 +19,8 @@ class TurnAllocation {
   // Installs or refreshes all or none.
   StunError add_permissions(Instant now, std::span<const SocketAddress> peers);
   bool has_permission(Instant now, const IpAddress& ip) const;
-  // Also installs the permission.
+  // Also installs the permission, for as long as the channel. RFC 8656 gives it half of that, but aioice refreshes only
+  // its channels.
   StunError bind_channel(Instant now, uint16_t number, const SocketAddress& peer);
   const SocketAddress* find_channel_peer(Instant now, uint16_t number) const;
   // Sends payload to the client as coming from peer. Returns false if it lacks a permission, or exceeds one datagram.
@@ -41,6 +42,8 @@ class TurnAllocation {
     SocketAddress peer;
     Instant expiry_time;
   };
+
+  StunError extend_permissions(Instant now, std::span<const SocketAddress> peers, Duration lifetime);
 
   absl::InlinedVector<Permission, 1> permissions_;
   absl::InlinedVector<Channel, 1> channels_;

@@ -1,20 +1,12 @@
 #include "turn/ice_pair_selector.h"
 
+#include "turn/ice_message.h"
+
 namespace wovenline {
 namespace {
 
-// A restart can pair each side's old fragment with the other's new one. A further generation replaces the oldest.
-constexpr size_t kMaxGenerationCount = 8;
-// The checks of a round trip at the fastest pace of ICE. The response to an older one is dropped, and ICE repeats it.
-constexpr size_t kMaxTransactionCount = 64;
 // libwebrtc checks its selected pair every 2.5 s.
 constexpr Duration kPairTimeout = 3s;
-
-// A check's USERNAME is the receiver's fragment, a colon and the sender's (RFC 8445, section 7.2.2).
-std::string swap_fragments(const std::string& username) {
-  const size_t colon_index = username.find(':');
-  return username.substr(colon_index + 1) + ':' + username.substr(0, colon_index);
-}
 
 }  // namespace
 
@@ -39,7 +31,7 @@ void IcePairSelector::record_permission(const IcePair& pair, bool is_stream_peer
 bool IcePairSelector::record_check(Instant now, const IcePair& pair, const StunMessage& check) {
   is_steered_ = check.network_cost.has_value();
   const uint16_t cost = check.network_cost.value_or(0);
-  if (transactions_.size() == kMaxTransactionCount) transactions_.pop_front();
+  if (transactions_.size() == kMaxIceTransactionCount) transactions_.pop_front();
   transactions_.push_back({check.transaction_id, pair});
   const std::string& username = allocations_[pair.allocation->relayed_address.port].username =
       swap_fragments(check.username.value_or(""));
@@ -114,7 +106,7 @@ void IcePairSelector::adopt_generation(const StunMessage& peer_check) {
 }
 
 void IcePairSelector::add_generation(Generation generation) {
-  if (generations_.size() == kMaxGenerationCount) generations_.erase(generations_.begin());
+  if (generations_.size() == kMaxIceGenerationCount) generations_.erase(generations_.begin());
   generations_.push_back(std::move(generation));
 }
 

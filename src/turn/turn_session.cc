@@ -1,6 +1,7 @@
 #include "turn/turn_session.h"
 
 #include "relay/worker.h"
+#include "turn/ice_message.h"
 
 namespace wovenline {
 namespace {
@@ -9,8 +10,14 @@ constexpr Duration kUpdateInterval = 100ms;
 constexpr Duration kNoticeInterval = 1s;
 // A client that uses this relay has sent a payload within this time.
 constexpr Duration kActivityTime = 1s;
-// ICE checks its consent every 4 to 6 s (RFC 7675), so a client that is silent for longer is cut off.
+// Consent checks (RFC 7675) and RTCP reports (RFC 3550) are at most 6.2 s apart, so a client that sends either and is
+// silent for longer is cut off.
 constexpr Duration kClientSilenceTime = 6500ms;
+// Shorter intervals are those of the connectivity checks, which end.
+constexpr Duration kMinConsentInterval = 3500ms;
+// Any other ICE client owes only keepalives, which libnice sends every 25 s. It is lost after two missing ones.
+constexpr Duration kIdleClientSilenceTime = 30s;
+constexpr Duration kIdleClientTimeout = 60s;
 // The sibling's first notice arrives within this time of the client's first check, if the client reaches it.
 constexpr Duration kSiblingWaitTime = 1s;
 // After this long, libwebrtc has found its selected pair silent, and checks the others by itself.
@@ -19,14 +26,6 @@ constexpr Duration kTakeoverTime = 3s;
 constexpr Duration kKeepaliveInterval = 10s;
 // Several times the usual size. A notice with a larger check might not fit a message of the trunk.
 constexpr size_t kMaxCheckSize = 1024;
-
-// A Binding request with a username, or a Binding response.
-std::optional<StunMessage> decode_ice_message(Bytes payload) {
-  std::optional<StunMessage> message = decode_stun(payload);
-  const bool is_ice = message && message->method == StunMethod::kBinding &&
-                      (message->is_response() || (message->message_class == StunClass::kRequest && message->username));
-  return is_ice ? message : std::nullopt;
-}
 
 }  // namespace
 
@@ -83,10 +82,15 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
     was_released_ =
         was_released_ && (is_dtls(payload) || (is_rtp_or_rtcp(payload) && is_rtcp_type(get_payload_type(payload))));
     pairs_.record_data({&allocation, peer});
+    if (is_rtp_or_rtcp(payload)) periodic_payload_time_ = now;
     if (state_ != State::kServing) enter_state(State::kServing);
   } else {
     const std::optional<StunMessage> message = decode_ice_message(payload);
-    if (message && !message->is_response() && !pairs_.record_check(now, {&allocation, peer}, *message)) return;
+    if (message && !message->is_response()) {
+      const Duration interval = now - std::exchange(check_time_, now);
+      if (interval >= kMinConsentInterval && interval < kClientSilenceTime) periodic_payload_time_ = now;
+      if (!pairs_.record_check(now, {&allocation, peer}, *message)) return;
+    }
     if (state_ == State::kStandby && pairs_.has_ice() && !accepts_check()) return;
     if (state_ == State::kStandby) enter_state(sibling_.detect_failure() ? State::kTakingOver : State::kServing);
   }
@@ -177,16 +181,22 @@ void TurnSession::update_state() {
   update_presence();
 }
 
+bool TurnSession::sends_periodically() const {
+  return pairs_.is_steered() || payload_time_ - periodic_payload_time_ < kClientSilenceTime;
+}
+
 // A client without ICE owes no packets, so its silence counts only if the peer has vanished too. A call that is still
 // ringing has lost nobody.
 bool TurnSession::is_client_lost() const {
-  if (worker_.now - std::max(payload_time_, state_time_) <= kSessionTimeout) return false;
+  const Duration timeout = pairs_.has_ice() && !sends_periodically() ? kIdleClientTimeout : kSessionTimeout;
+  if (worker_.now - std::max(payload_time_, state_time_) <= timeout) return false;
   return pairs_.has_ice() || (caller_->has_lost_peer() && (has_served_ || caller_->has_received_from_peer()));
 }
 
 void TurnSession::update_presence() {
   const bool is_in_use = payload_time_ != kDistantPast || (has_delivered_ && !pairs_.has_ice());
-  const bool is_silent = is_in_use && pairs_.has_ice() && worker_.now - payload_time_ >= kClientSilenceTime;
+  const Duration silence_time = sends_periodically() ? kClientSilenceTime : kIdleClientSilenceTime;
+  const bool is_silent = is_in_use && pairs_.has_ice() && worker_.now - payload_time_ >= silence_time;
   const bool is_ringing = state_ == State::kServing && relay_index_ == 0 && !has_served_;
   // The peer seals its media for the instance whose reports it gets. Other ICE clients would not follow.
   const bool invites_peer = state_ == State::kTakingOver && (pairs_.is_steered() || !pairs_.has_ice());

@@ -50,6 +50,8 @@ class TurnSession final : ProxyCaller::Listener {
 
   void enter_state(State state);
   void update_state();
+  // Whether the client was sending consent checks, RTP or RTCP at its last payload.
+  bool sends_periodically() const;
   bool is_client_lost() const;
   void update_presence();
   // These two are for kStandby. header is that of a packet of the peer.
@@ -69,6 +71,7 @@ class TurnSession final : ProxyCaller::Listener {
   const RelayedAddresses addresses_;
   // Of the client's last payload that this instance has sent on.
   Instant payload_time_ = kDistantPast;
+  Instant periodic_payload_time_ = kDistantPast;
   Instant update_time_ = kDistantPast;
   bool has_delivered_ = false;
   bool was_released_ = false;
@@ -88,6 +91,7 @@ class TurnSession final : ProxyCaller::Listener {
   ByteVector peer_check_;
   // Since when the client has sent checks to this standby while the sibling was not serving.
   Instant unanswered_check_time_ = kNever;
+  Instant check_time_ = kDistantPast;
   Instant notice_time_ = kDistantPast;
   Instant keepalive_time_ = kDistantPast;
 };

@@ -305,6 +305,60 @@ TEST_P(TurnAbandonedCallTest, SilentClientReceivesAgainWhenThePeerReturns) {
 
 INSTANTIATE_TEST_SUITE_P(HasSentMedia, TurnAbandonedCallTest, testing::Bool());
 
+// Both clients use ICE without consent checks, and have only a data channel.
+class TurnIdleClientTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    first_.send_channel_data(encode_stun({.username = "second:first"}));
+    second_.send_channel_data(encode_stun({.username = "first:second"}));
+    mesh_.run_for(100ms);
+    for (const TurnTestClient* client : {&first_, &second_}) client->send_channel_data(record_);
+  }
+
+  std::vector<CallerStatusChange> take_status_changes() {
+    return mesh_.get_relay(1).build_load_report().status_changes;
+  }
+
+  TurnMesh mesh_{"ab"};
+  const std::pair<TurnTestClient&, TurnTestClient&> call_ = mesh_.add_turn_call(5);
+  TurnTestClient& first_ = call_.first;
+  TurnTestClient& second_ = call_.second;
+  // Application data of DTLS.
+  const ByteVector record_ = ByteVector(50, 23);
+};
+
+TEST_F(TurnIdleClientTest, ReceivesBetweenItsKeepalivesAndIsNotDegraded) {
+  for (int round = 0; round < 3; ++round) {
+    mesh_.run_for(24s);
+    first_.deliveries.clear();
+    second_.send_channel_data(record_);
+    mesh_.run_for(1s);
+    EXPECT_EQ(first_.deliveries.size(), 1);
+    first_.send_channel_data(encode_stun({.message_class = StunClass::kIndication}));
+  }
+  EXPECT_TRUE(take_status_changes().empty());
+}
+
+TEST_F(TurnIdleClientTest, IsReportedAfterAMissingKeepaliveAndLostAfterTwo) {
+  mesh_.run_for(32s);
+  EXPECT_EQ(take_status_changes().at(0).reason, StatusReason::kNoRelay);
+  mesh_.run_for(30s);
+  EXPECT_EQ(mesh_.get_relay(1).build_load_report().ended_calls.at(0).session.end, SessionEnd::kLost);
+}
+
+TEST_F(TurnIdleClientTest, IsReportedSoonerIfItHasSentMedia) {
+  send_media(mesh_, {&first_}, 1s);
+  mesh_.run_for(7s);
+  EXPECT_EQ(take_status_changes().at(0).reason, StatusReason::kNoRelay);
+}
+
+TEST_F(TurnIdleClientTest, IsReportedSoonerIfItHasSentConsentChecks) {
+  mesh_.run_for(5s);
+  first_.send_channel_data(encode_stun({.username = "second:first"}));
+  mesh_.run_for(7s);
+  EXPECT_EQ(take_status_changes().at(0).reason, StatusReason::kNoRelay);
+}
+
 // A participant with libwebrtc has allocations at relays 1 and 3. Its peer is at relay 2.
 class TurnFailoverTest : public testing::Test {
  protected:

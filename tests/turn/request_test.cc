@@ -179,7 +179,12 @@ TEST_F(TurnRequestTest, DeletionOfTheCallEndsItsAllocations) {
 }
 
 TEST_F(TurnRequestTest, PermissionsAndAllocationsExpireUnlessRefreshedButOutlastTheCredential) {
-  auto [first, second] = mesh_.add_turn_call(5, 1min);
+  TurnTestClient& first = add_client(5, 1min);
+  TurnTestClient& second = mesh_.add_client(2, TurnMesh::make_credential(mesh_.issue_ticket(5, 1, {2}, {1}, 1min)));
+  for (TurnTestClient* client : {&first, &second}) ASSERT_EQ(client->allocate_address(), kNone);
+  ASSERT_EQ(first.bind_channel(second.relayed_address), kNone);
+  ASSERT_EQ(second.create_permission(first.relayed_address), kNone);
+  EXPECT_TRUE(is_delivered(first, second));
   mesh_.run_for(301s);
   EXPECT_EQ(first.create_permission(second.relayed_address), kNone);
   EXPECT_FALSE(is_delivered(first, second));
@@ -189,6 +194,17 @@ TEST_F(TurnRequestTest, PermissionsAndAllocationsExpireUnlessRefreshedButOutlast
   mesh_.run_for(301s);
   EXPECT_EQ(first.refresh_allocation(), kNone);
   EXPECT_EQ(mesh_.get_relay(2).get_status().primary_caller_count, 0);
+}
+
+TEST_F(TurnRequestTest, ChannelKeepsItsPermissionForItsOwnLifetime) {
+  auto [first, second] = mesh_.add_turn_call(5);
+  EXPECT_EQ(second.create_permission(first.relayed_address), kNone);
+  mesh_.run_for(590s);
+  EXPECT_TRUE(is_delivered(first, second));
+  for (TurnTestClient* client : {&first, &second}) EXPECT_EQ(client->refresh_allocation(), kNone);
+  EXPECT_EQ(first.bind_channel(second.relayed_address), kNone);
+  mesh_.run_for(11s);
+  EXPECT_FALSE(is_delivered(first, second));
 }
 
 TEST_F(TurnRequestTest, DrainingRelayRefusesNewAllocations) {
