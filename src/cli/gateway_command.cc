@@ -35,7 +35,7 @@ void register_gateway_command(Command root) {
       "--webrtc", arguments->webrtc_address,
       "IP:PORT: in place of --send and --receive, carry the WebRTC bundle that has this remote candidate");
   command.add_option("--audio-payload-types", arguments->audio_payload_types,
-                     "With --webrtc, the RTP payload types of audio, such as 111,63. All others travel as video0");
+                     "With --webrtc, the RTP payload types of audio, such as 111,63. Video travels as video0");
   command.add_flag("--system-clock", arguments->uses_system_clock,
                    "Trust this host's clock within the error bound that its kernel reports. It saves deadline on a "
                    "long access link");

@@ -27,9 +27,9 @@ Layer BundleClassifier::select_layer(Instant now, Bytes datagram, uint32_t audio
   return Layer::kAudio;
 }
 
-bool BundleClassifier::is_audio(Instant now, Bytes datagram) const {
+bool BundleClassifier::is_audio(Instant now, Bytes datagram) {
   if (is_rtp_or_rtcp(datagram) && !is_rtcp_type(get_payload_type(datagram)))
-    return audio_payload_types_.has_type(get_payload_type(datagram));
+    return streams_.classify_packet(now, datagram);
   return is_stun(datagram) || audio_busy_time_ - now < (is_dtls(datagram) ? kMaxDtlsBacklog : kMaxRtcpBacklog);
 }
 

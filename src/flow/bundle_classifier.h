@@ -4,27 +4,26 @@
 #include "common/bytes.h"
 #include "common/ids.h"
 #include "common/units.h"
-#include "wire/payload_types.h"
+#include "flow/rtp_stream_table.h"
 
 namespace wovenline {
 
 // The ranges of the first byte are those of RFC 7983.
 constexpr bool is_dtls(Bytes datagram) { return !datagram.empty() && datagram[0] >= 20 && datagram[0] <= 63; }
 constexpr bool is_rtp_or_rtcp(Bytes datagram) { return datagram.size() >= 2 && datagram[0] >> 6 == 2; }
-constexpr unsigned get_payload_type(Bytes datagram) { return datagram[1] & 0x7f; }
 
 class BundleClassifier {
  public:
-  explicit BundleClassifier(const PayloadTypeSet& audio_payload_types) : audio_payload_types_(audio_payload_types) {}
+  explicit BundleClassifier(const PayloadTypeSet& audio_payload_types) : streams_(audio_payload_types) {}
 
-  // RTP is audio or video0 by its payload type. The session depends on the rest, so that travels with audio, which is
+  // RTP is audio or video0 by its stream. The session depends on the rest, so that travels with audio, which is
   // shed last, as far as audio leaves room. audio_kbit_s is the admitted rate, or 0 if it is unknown.
-  Layer select_layer(Instant now, Bytes datagram, uint32_t audio_kbit_s = 0);
+  Layer select_layer(Instant now, Bytes datagram, uint32_t audio_kbit_s);
 
  private:
-  bool is_audio(Instant now, Bytes datagram) const;
+  bool is_audio(Instant now, Bytes datagram);
 
-  PayloadTypeSet audio_payload_types_;
+  RtpStreamTable streams_;
   // When the packets of the audio layer so far would have been sent, at the highest rate.
   Instant audio_busy_time_ = kDistantPast;
 };

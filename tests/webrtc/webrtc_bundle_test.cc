@@ -55,6 +55,42 @@ TEST(WebRtcBundle, AnotherSourceReplacesOnlyASilentEndpoint) {
   EXPECT_EQ(bundle.get_endpoint(), kSecondSource);
 }
 
+TEST(WebRtcBundle, DataChannelUsesOnlyTheByteRateThatAudioLeaves) {
+  WebRtcBundle bundle(parse_payload_types("111"));
+  bundle.set_audio_rate(128);
+  bundle.classify_datagram(kStart, kFirstSource, kStunMessage);
+  Policer policer;
+  const ByteVector record(400, 23);
+  for (Instant now = kStart; now < kStart + 10s; now += 10ms) {
+    if (bundle.classify_datagram(now, kFirstSource, record) != Layer::kAudio) continue;
+    ASSERT_TRUE(policer.admit_frame(now, Layer::kAudio, std::array{Bytes(record)}, {128}));
+  }
+}
+
+TEST(WebRtcBundle, IceRestartMovesTheEndpointOnceThePeerHasAcceptedItsCheck) {
+  WebRtcBundle bundle({});
+  const ByteVector record(50, 23);
+  const auto is_carried = [&](const SocketAddress& source, const ByteVector& datagram) {
+    return bundle.classify_datagram(kStart, source, datagram).has_value();
+  };
+  const StunMessage old_check{.transaction_id = {1}, .username = "peer:own"};
+  const StunMessage new_check{.transaction_id = {2}, .username = "peer2:own2"};
+  EXPECT_TRUE(is_carried(kFirstSource, encode_stun(old_check)));
+  EXPECT_FALSE(is_carried(kSecondSource, encode_stun(old_check)));
+  EXPECT_TRUE(is_carried(kSecondSource, encode_stun(new_check)));
+  EXPECT_EQ(bundle.select_destination(encode_stun({.username = "own2:peer2"})), kSecondSource);
+  EXPECT_EQ(bundle.select_destination(encode_stun(new_check.make_response(StunError::kUnauthenticated))),
+            kSecondSource);
+  EXPECT_FALSE(is_carried(kSecondSource, record));
+  EXPECT_EQ(bundle.select_destination(record), kFirstSource);
+
+  EXPECT_EQ(bundle.select_destination(encode_stun(new_check.make_response())), kSecondSource);
+  EXPECT_EQ(bundle.select_destination(encode_stun(old_check.make_response())), kFirstSource);
+  EXPECT_EQ(bundle.select_destination(record), kSecondSource);
+  EXPECT_TRUE(is_carried(kFirstSource, record));
+  EXPECT_TRUE(is_carried(kSecondSource, record));
+}
+
 TEST(WebRtcBundle, InvalidPayloadTypesAreRefused) {
   for (const char* list : {"111,", "128", "72", "-1", "opus"}) EXPECT_THROW(parse_payload_types(list), InputError);
 }

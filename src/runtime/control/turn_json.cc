@@ -10,7 +10,7 @@ namespace {
 
 using nlohmann::json;
 
-// Static types, and Opus, RED and DTMF as Chromium and Firefox offer them.
+// Static types, and Opus and RED as Chromium and Firefox offer them. RtpStreamTable corrects the list for each client.
 constexpr std::array kDefaultAudioTypes{0U, 8U, 9U, 13U, 63U, 109U, 110U, 111U};
 
 json list_urls(const RelayContact& relay, std::string_view turn_tls_address) {

@@ -1,1 +1,1 @@
-wovenline_add_library(gateway wovenline_sdk wovenline_support)
+wovenline_add_library(gateway wovenline_sdk wovenline_support wovenline_turn)

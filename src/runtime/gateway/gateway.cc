@@ -77,7 +77,7 @@ class Gateway {
                               .bind_ip = config.bind_ip,
                               .use_application_loop = true,
                               .on_packet = [this](const wovenline_packet& packet) { forward_from_call(packet); },
-                              .on_event = log_event,
+                              .on_event = [this](const wovenline_event& event) { handle_event(event); },
                               .read_utc = config.uses_system_clock ? read_system_utc : nullptr});
     if (!config.metered_bind_ip.empty()) call_->add_network(config.metered_bind_ip, true);
     poller_.add_fd(call_->get_fd(), kCallToken);
@@ -129,6 +129,11 @@ class Gateway {
     MeshTime arrival_time;
   };
 
+  void handle_event(const wovenline_event& event) {
+    log_event(event);
+    is_audio_rate_stale_ |= event.type == WOVENLINE_EVENT_TARGET;
+  }
+
   void open_input_socket(size_t socket_index, const SocketAddress& address) {
     if (!address.ip.is_loopback()) {
       log_warning("an input address is not on loopback, so other hosts can send into the call",
@@ -160,6 +165,7 @@ class Gateway {
 
   std::optional<Layer> find_input_layer(size_t socket_index, const ReceivedDatagram& datagram) {
     if (socket_index != kWebRtcSocketIndex) return kAllLayers[socket_index];
+    if (std::exchange(is_audio_rate_stale_, false)) bundle_.set_audio_rate(call_->get_statistics().audio_target_kbit_s);
     const std::optional<Layer> layer =
         bundle_.classify_datagram(read_monotonic_clock(), datagram.source.remote, datagram.payload);
     if (!layer && count_fault(foreign_count_)) {
@@ -202,7 +208,7 @@ class Gateway {
   // Sends at once and not in a batch, because the deadline has just been checked.
   void forward_from_call(const wovenline_packet& packet) {
     if (config_.webrtc_address) {
-      if (const auto& endpoint = bundle_.get_endpoint())
+      if (const auto endpoint = bundle_.select_destination({static_cast<const uint8_t*>(packet.data), packet.size}))
         send_output(input_sockets_[kWebRtcSocketIndex]->get_fd(), *endpoint, packet);
       return;
     }
@@ -231,6 +237,7 @@ class Gateway {
   Poller poller_;
   ReceiveBatch batch_;
   WebRtcBundle bundle_;
+  bool is_audio_rate_stale_ = true;
   std::array<Frame, kLayerCount> frames_;
   std::array<std::optional<UdpSocket>, kWebRtcSocketIndex + 1> input_sockets_;
   std::array<FileDescriptor, kLayerCount> output_sockets_;
