@@ -11,6 +11,7 @@
 #include "control/relay_outbox.h"
 #include "control/released_calls.h"
 #include "control/request_validation.h"
+#include "control/turn_caller_monitor.h"
 
 namespace wovenline {
 namespace {
@@ -408,6 +409,7 @@ class AdmissionService::Implementation {
   EntropySource& entropy;
   QualityStore quality_store;
   CallHistoryTable call_histories;
+  TurnCallerMonitor turn_callers{call_histories};
   Ledger ledger;
   // The last batch that an earlier ledger had applied.
   uint64_t cleared_sequence = 0;
@@ -610,6 +612,7 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
     add_session(now, {report.contact.id, self.get_event_time(report.contact.id, quality.session.age_ms), quality});
   for (const CallerStatusChange& change : report.status_changes)
     self.call_histories.add_status_change({change, self.get_event_time(report.contact.id, change.age_ms), now});
+  self.turn_callers.record_report(now, report);
   if (!is_leader()) return std::nullopt;
   self.membership.register_report(report);
   self.match_active_calls(now, report);
@@ -639,6 +642,7 @@ void AdmissionService::poll(Instant now) {
   // A follower keeps its view too, so that it knows the recent bottlenecks when it becomes the leader.
   implementation_->planner.refresh_view(now);
   implementation_->membership.observe_relays(now);
+  implementation_->turn_callers.report_failures(now, implementation_->registry);
   if (!is_leader()) return;
   implementation_->membership.register_unreporting_relays();
   if (!implementation_->write_error) {

@@ -63,14 +63,26 @@ struct FormerNeighbour {
   auto tie_fields() { return std::tuple(field<1>(relay), field<2>(delay)); }
 };
 
+// How often a relay lists a TURN client that it serves.
+inline constexpr Duration kTurnCallerListInterval = 4s;
+
 struct ActiveCall {
   CallId call_id = 0;
   uint16_t revision = 0;
   // hash_rates of the caller's grant, which tells two uses of one revision apart. 0 for revision 0, or if unknown.
   uint32_t rates_hash = 0;
+  // Unless this is 0, the relay serves a TURN client with that instance, and the rest describes the client.
+  uint32_t turn_instance_id = 0;
+  ParticipantIndex participant = 0;
+  // As in CallerStatusChange.
+  StatusReason reason = StatusReason::kNone;
 
+  bool is_well_formed() const { return participant < 2; }
   auto operator<=>(const ActiveCall&) const = default;
-  auto tie_fields() { return std::tuple(field<1>(call_id), field<2>(revision), field<3>(rates_hash)); }
+  auto tie_fields() {
+    return std::tuple(field<1>(call_id), field<2>(revision), field<3>(rates_hash), field<4>(turn_instance_id),
+                      field<5>(participant), field<6>(reason));
+  }
 };
 
 // Never 0.

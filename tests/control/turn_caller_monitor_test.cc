@@ -1,0 +1,95 @@
+#include "admission_fixture.h"
+
+namespace wovenline {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Relay 1 serves a TURN client.
+class TurnCallerMonitorTest : public AdmissionFixture {
+ protected:
+  void SetUp() override {
+    add_two_regions();
+    for (RelayId relay = 1; relay <= 4; ++relay) mesh_.get_report(relay).incarnation = relay;
+    start_leader();
+    call_id_ = offer_calls(1).at(0).call_id;
+    serve_client(1, 7);
+  }
+
+  // SyntheticMesh lists it once in this time.
+  void serve_client(RelayId relay, uint32_t instance_id) {
+    mesh_.get_report(relay).active_calls = {{.call_id = call_id_, .turn_instance_id = instance_id, .participant = 1}};
+    run_for(kCallSliceCount * kLoadReportInterval);
+  }
+
+  void end_session(SessionEnd end) {
+    mesh_.get_report(1).ended_calls = {{.call_id = call_id_, .participant = 1, .session = {end}, .instance_id = 7}};
+    run_for(kLoadReportInterval);
+  }
+
+  std::vector<StatusReason> collect_reasons(Duration duration) {
+    run_for(duration);
+    std::vector<StatusReason> reasons;
+    for (const ReportedStatusChange& reported : service_->take_ended_calls(now_, true).status_changes) {
+      EXPECT_EQ(reported.change.participant, 1);
+      EXPECT_GT(reported.time, std::exchange(status_time_, reported.time));
+      reasons.push_back(reported.change.reason);
+    }
+    return reasons;
+  }
+
+  CallId call_id_ = 0;
+  Instant status_time_ = kDistantPast;
+};
+
+TEST_F(TurnCallerMonitorTest, CrashIsReportedOnceAndEndsAtAnotherRelay) {
+  mesh_.set_running(1, false);
+  EXPECT_THAT(collect_reasons(1500ms), ElementsAre(StatusReason::kNoRelay));
+  EXPECT_THAT(collect_reasons(30s), IsEmpty());
+  serve_client(2, 8);
+  EXPECT_THAT(collect_reasons(30s), ElementsAre(StatusReason::kNone));
+}
+
+TEST_F(TurnCallerMonitorTest, PauseEndsWithTheNextListing) {
+  mesh_.set_running(1, false);
+  EXPECT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));
+  mesh_.set_running(1, true);
+  EXPECT_THAT(collect_reasons(10s), ElementsAre(StatusReason::kNone));
+}
+
+TEST_F(TurnCallerMonitorTest, RestartWithoutAGapIsReported) {
+  mesh_.get_report(1).incarnation = 9;
+  mesh_.get_report(1).active_calls.clear();
+  EXPECT_THAT(collect_reasons(1500ms), ElementsAre(StatusReason::kNoRelay));
+}
+
+TEST_F(TurnCallerMonitorTest, StopAtTheDrainTimeoutIsReported) {
+  mesh_.get_report(1).draining = true;
+  end_session(SessionEnd::kLost);
+  mesh_.set_running(1, false);
+  EXPECT_THAT(collect_reasons(1500ms), ElementsAre(StatusReason::kNoRelay));
+}
+
+TEST_F(TurnCallerMonitorTest, ClientThatHasLeftIsNotReported) {
+  end_session(SessionEnd::kClosed);
+  mesh_.set_running(1, false);
+  EXPECT_THAT(collect_reasons(10s), IsEmpty());
+}
+
+TEST_F(TurnCallerMonitorTest, ClientThatHasMovedIsNotReported) {
+  mesh_.get_report(1).active_calls.clear();
+  serve_client(2, 8);
+  mesh_.set_running(1, false);
+  EXPECT_THAT(collect_reasons(10s), IsEmpty());
+}
+
+TEST_F(TurnCallerMonitorTest, MissingReportsAloneAreNoFailure) {
+  silent_relays_ = {1};
+  EXPECT_THAT(collect_reasons(10s), IsEmpty());
+  silent_relays_ = {1, 2, 3, 4};
+  EXPECT_THAT(collect_reasons(10s), IsEmpty());
+}
+
+}  // namespace
+}  // namespace wovenline
