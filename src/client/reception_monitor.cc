@@ -102,6 +102,7 @@ void ReceptionMonitor::record_report(Instant now, Instant send_time, const PeerR
     counters.record_sender_report(send_time, layer, report.sent_counts[to_index(layer)]);
     record_progress(now, send_time, layer, previous_index);
   }
+  if (report.is_handover && peer_restart_time_ == contact_.time) peer_restart_time_ = kDistantPast;
   // A hang-up may have waited at a relay.
   if (report.closed) slow_start_time_ = kNever;
   decoder_.record_sender_report(send_time, report, counters);

@@ -19,6 +19,7 @@ void add_counts(ReceptionCounts& total, const ReceptionCounts& part) {
   total.video_freeze_ms += part.video_freeze_ms;
   total.are_freezes_estimated |= part.are_freezes_estimated;
   total.failover_count += part.failover_count;
+  total.takeover_count += part.takeover_count;
   total.is_final &= part.is_final;
 }
 
@@ -64,8 +65,9 @@ std::optional<ReceptionCounts> ParticipantQuality::get_total() const {
 }
 
 size_t ParticipantQuality::count_sessions() const {
-  return std::max<size_t>(count_reported_instances(), heard_instance_count_) +
-         get_total().value_or(ReceptionCounts()).failover_count;
+  const ReceptionCounts total = get_total().value_or(ReceptionCounts());
+  return std::max<size_t>(count_reported_instances(), heard_instance_count_) + total.failover_count -
+         std::min(total.takeover_count, total.failover_count);
 }
 
 }  // namespace wovenline

@@ -20,7 +20,7 @@ class ParticipantQuality {
     // Of its newest record.
     SessionEnd end = SessionEnd::kOngoing;
 
-    bool is_running() const { return end == SessionEnd::kOngoing || end == SessionEnd::kMoved; }
+    bool is_running() const { return end == SessionEnd::kOngoing || (end == SessionEnd::kMoved && !counts.is_final); }
   };
 
   // Records may repeat and arrive in any order. Returns whether one has shown that the participant left.

@@ -12,10 +12,17 @@ class TurnSession;
 
 class TurnAllocation {
  public:
-  TurnAllocation(TurnSession& owner, const NetworkPath& client, const SocketAddress& address)
-      : session(owner), path(client), relayed_address(address) {}
+  TurnAllocation(TurnSession& owner, const NetworkPath& client, const SocketAddress& address, Instant now)
+      : session(owner), path(client), relayed_address(address), creation_time(now) {}
 
   bool is_stream() const { return path.transport != Transport::kUdp; }
+  // Whether this belongs to a later gathering of candidates than other, as after an ICE restart.
+  bool is_newer_than(const TurnAllocation& other) const { return creation_time - other.creation_time >= 1s; }
+  // It is also of the same network and transport.
+  bool replaces_allocation(const TurnAllocation& other) const {
+    return is_newer_than(other) && path.remote.ip == other.path.remote.ip && path.transport == other.path.transport &&
+           path.port_index == other.path.port_index;
+  }
   // Installs or refreshes all or none.
   StunError add_permissions(Instant now, std::span<const SocketAddress> peers);
   bool has_permission(Instant now, const IpAddress& ip) const;
@@ -50,6 +57,7 @@ class TurnAllocation {
 
  public:
   // Only requests use these, so they stay out of the cache lines of the packet path.
+  const Instant creation_time;
   Instant expiry_time;
   std::string username;
   LongTermKey key{};

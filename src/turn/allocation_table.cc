@@ -37,6 +37,7 @@ std::variant<TurnAllocation*, StunError> AllocationTable::add_allocation(const T
     session->slot_index = slots_.size();
     slots_.push_back(session.get());
   }
+  session->adopt_grant(grant);
   worker_.increment_counter(RelayCounter::kTurnAllocations);
   return allocations_[path] = &session->add_allocation(path, is_ipv4);
 }

@@ -7,37 +7,108 @@ namespace {
 
 // libwebrtc checks its selected pair every 2.5 s.
 constexpr Duration kPairTimeout = 3s;
+// The client has selected the pair of a takeover by then.
+constexpr Duration kReturnDelay = 500ms;
+// The client checks other pairs once its own has been silent for 2.5 s, and gives that up after 15 s.
+constexpr Duration kRestartTimeout = 7s;
+
+std::string_view get_receiver_fragment(std::string_view username) { return username.substr(0, username.find(':')); }
+
+// A client that has UDP uses no stream.
+std::vector<IcePair> remove_needless_streams(std::vector<IcePair> pairs) {
+  const auto is_stream = [](const IcePair& pair) { return pair.allocation->is_stream(); };
+  if (!std::ranges::all_of(pairs, is_stream)) std::erase_if(pairs, is_stream);
+  return pairs;
+}
 
 }  // namespace
 
-void IcePairSelector::record_permission(const IcePair& pair, bool is_stream_peer) {
+void IcePairSelector::record_permission(Instant now, const IcePair& pair, CandidateRank rank) {
   AllocationState& state = allocations_[pair.allocation->relayed_address.port];
   auto is_known = state.permitted_ports[pair.peer.port % state.permitted_ports.size()];
   if (data_pair_.allocation == nullptr || (!is_known && !has_ice())) {
     data_pair_ = pair;
     sending_pair_ = {};
   }
-  if (!is_known && is_stream_peer) {
-    const auto in_use =
-        std::ranges::find(generations_, data_pair_, [this](const Generation& entry) { return get_pair(entry); });
-    state.newest_stream_peer = pair.peer;
-    // The client follows once its former pair has been silent for 2.5 s, and sends on that one until then.
-    if (in_use != generations_.end()) data_pair_ = get_pair(*in_use);
-  }
-  is_known = true;
   state.permitted_pair = pair;
+  if (is_known) return;
+  is_known = true;
+  update_lowest_peer(state, pair, rank);
+  // Both agents have restarted. Until then the old pairs are the only ones that work.
+  if (state.is_lowest_peer_new) begin_restart(now, state);
+}
+
+void IcePairSelector::update_lowest_peer(AllocationState& state, const IcePair& pair, CandidateRank rank) {
+  const bool is_new = rank != CandidateRank::kFailover && std::ranges::none_of(allocations_, [&](const auto& entry) {
+                        const AllocationState& other = entry.second;
+                        return other.permitted_pair.allocation != nullptr &&
+                               pair.allocation->is_newer_than(*other.permitted_pair.allocation) &&
+                               other.permitted_ports[pair.peer.port % other.permitted_ports.size()];
+                      });
+  if (state.lowest_peer && (rank == CandidateRank::kFailover ||
+                            std::pair(!is_new, rank) > std::pair(!state.is_lowest_peer_new, state.lowest_rank)))
+    return;
+  const auto in_use =
+      std::ranges::find(generations_, data_pair_, [this](const Generation& entry) { return get_pair(entry); });
+  state.lowest_peer = pair.peer;
+  state.lowest_rank = rank;
+  state.is_lowest_peer_new = is_new;
+  // The client follows once its former pair has been silent for 2.5 s, and sends on that one until then.
+  if (in_use != generations_.end()) {
+    data_pair_ = get_pair(*in_use);
+  } else if (restart_deadline_ != kNever && data_pair_.allocation == pair.allocation) {
+    data_pair_ = pair;
+  }
+}
+
+// libwebrtc compares priorities before generations, so it may never check the new pairs while the old one receives. The
+// other relay may have only the new allocations. The client takes media on any pair for which it has a permission.
+void IcePairSelector::begin_restart(Instant now, AllocationState& state) {
+  const TurnAllocation* allocation = state.permitted_pair.allocation;
+  if (!is_steered_ || state.has_had_restart || allocation == nullptr || data_pair_.allocation == nullptr ||
+      !allocation->replaces_allocation(*data_pair_.allocation) ||
+      std::ranges::none_of(generations_, &Generation::has_response))
+    return;
+  state.has_had_restart = true;
+  for (Generation& generation : generations_)
+    generation.is_retired |= allocation->is_newer_than(*generation.pair.allocation);
+  if (std::exchange(restart_deadline_, now + kRestartTimeout) == kNever) retired_pair_ = data_pair_;
+  data_pair_ = state.get_lowest_pair();
+}
+
+void IcePairSelector::cancel_restart() {
+  if (std::exchange(restart_deadline_, kNever) != kNever && retired_pair_.allocation != nullptr)
+    data_pair_ = retired_pair_;
+  for (Generation& generation : generations_) generation.is_retired = false;
+}
+
+void IcePairSelector::expire_restart(Instant now) {
+  if (now >= restart_deadline_) cancel_restart();
+}
+
+bool IcePairSelector::admit_check(const IcePair& pair, const std::string& username) {
+  const auto is_of_old_fragment = [&](const Generation& generation) {
+    return generation.is_retired && get_receiver_fragment(generation.username) == get_receiver_fragment(username);
+  };
+  if (std::ranges::none_of(generations_, is_of_old_fragment)) return true;
+  // The new allocation has the old fragment, so it was only gathered late.
+  if (restart_deadline_ == kNever || pair.allocation != data_pair_.allocation) return false;
+  cancel_restart();
+  return true;
 }
 
 bool IcePairSelector::record_check(Instant now, const IcePair& pair, const StunMessage& check) {
   is_steered_ = check.network_cost.has_value();
   const uint16_t cost = check.network_cost.value_or(0);
-  if (transactions_.size() == kMaxIceTransactionCount) transactions_.pop_front();
-  transactions_.push_back({check.transaction_id, pair});
   const std::string& username = allocations_[pair.allocation->relayed_address.port].username =
       swap_fragments(check.username.value_or(""));
+  if (!admit_check(pair, username)) return false;
+  if (transactions_.size() == kMaxIceTransactionCount) transactions_.pop_front();
+  transactions_.push_back({check.transaction_id, pair});
   if (Generation* generation = find_generation(username)) {
     if (pair.peer.port == offered_port_) {
       offered_port_.reset();
+      return_time_ = now + kReturnDelay;
       *generation = {.username = username, .pair = data_pair_ = pair, .network_cost = cost, .is_peer_moved = true};
     }
     const TurnAllocation& current = *generation->pair.allocation;
@@ -57,6 +128,17 @@ bool IcePairSelector::record_check(Instant now, const IcePair& pair, const StunM
   return true;
 }
 
+// The response shows that the client has the pair, and so takes media on it.
+void IcePairSelector::record_response(const IcePair& pair) {
+  for (Generation& generation : generations_) {
+    if (!generation.is_peer_moved || generation.pair != data_pair_ || offered_port_ ||
+        pair != get_state(*data_pair_.allocation).get_lowest_pair())
+      continue;
+    generation.is_peer_moved = false;
+    generation.pair = data_pair_ = pair;
+  }
+}
+
 // A client that is not steered selects its own pair, and may release the others.
 void IcePairSelector::change_sending_pair(const IcePair& pair) {
   sending_pair_ = pair;
@@ -67,6 +149,8 @@ void IcePairSelector::change_sending_pair(const IcePair& pair) {
 }
 
 void IcePairSelector::remove_allocation(const TurnAllocation& allocation) {
+  if (retired_pair_.allocation == &allocation) retired_pair_ = {};
+  if (data_pair_.allocation == &allocation) cancel_restart();
   const auto uses_allocation = [&](const auto& entry) { return entry.pair.allocation == &allocation; };
   std::erase_if(generations_, uses_allocation);
   std::erase_if(transactions_, uses_allocation);
@@ -75,11 +159,26 @@ void IcePairSelector::remove_allocation(const TurnAllocation& allocation) {
   sending_pair_ = {};
 }
 
-IcePair IcePairSelector::select_pair(const StunMessage& message) {
+IcePair IcePairSelector::select_pair(Instant now, const StunMessage& message) {
   if (!has_ice()) return data_pair_;
-  if (message.is_response()) return select_response_pair(message.transaction_id);
-  const Generation* generation = find_generation(message.username.value_or(""));
-  return generation != nullptr ? get_pair(*generation) : IcePair{};
+  return message.is_response() ? select_response_pair(message.transaction_id)
+                               : select_check_pair(now, message.username.value_or(""));
+}
+
+IcePair IcePairSelector::select_check_pair(Instant now, const std::string& username) {
+  if (const Generation* generation = find_generation(username)) {
+    if (generation->is_retired) return {};
+    if (!generation->is_peer_moved || offered_port_ || now < return_time_) return get_pair(*generation);
+    has_tested_return_ = !has_tested_return_;
+    return has_tested_return_ ? get_state(*generation->pair.allocation).get_lowest_pair() : generation->pair;
+  }
+  const auto has_fragment = [&](const Generation& generation) {
+    return get_receiver_fragment(generation.username) == get_receiver_fragment(username);
+  };
+  if (std::ranges::any_of(generations_, has_fragment)) return {};
+  // The peer has the fragment of a restart, which the client has not used yet.
+  for (auto& [relayed_port, state] : allocations_) begin_restart(now, state);
+  return restart_deadline_ != kNever ? data_pair_ : IcePair{};
 }
 
 IcePair IcePairSelector::select_response_pair(const TransactionId& id) {
@@ -88,8 +187,10 @@ IcePair IcePairSelector::select_response_pair(const TransactionId& id) {
   if (!is_steered_) return transaction->pair;
   bool is_superseded = false;
   for (auto generation = generations_.rbegin(); generation != generations_.rend(); ++generation) {
+    if (generation->is_retired) continue;
     if (get_pair(*generation) == transaction->pair) {
       generation->has_response = true;
+      restart_deadline_ = kNever;
       if (!is_superseded) data_pair_ = transaction->pair;
       return transaction->pair;
     }
@@ -100,9 +201,11 @@ IcePair IcePairSelector::select_response_pair(const TransactionId& id) {
 
 void IcePairSelector::adopt_generation(const StunMessage& peer_check) {
   const std::string username = peer_check.username.value_or("");
-  if (find_generation(username) != nullptr || data_pair_.allocation == nullptr) return;
+  if (find_generation(username) != nullptr) return;
+  const std::vector<IcePair> pairs = list_standby_pairs();
+  if (pairs.empty()) return;
   is_steered_ = true;
-  add_generation({username, data_pair_, UINT16_MAX});
+  add_generation({username, pairs.front(), UINT16_MAX});
 }
 
 void IcePairSelector::add_generation(Generation generation) {
@@ -116,15 +219,28 @@ std::vector<IcePair> IcePairSelector::list_offered_pairs() const {
     const auto& [allocation, peer] = state.permitted_pair;
     if (allocation != nullptr) pairs.push_back({allocation, {peer.ip, offered_port_.value_or(peer.port)}});
   }
-  const auto is_stream = [](const IcePair& pair) { return pair.allocation->is_stream(); };
-  if (!std::ranges::all_of(pairs, is_stream)) std::erase_if(pairs, is_stream);
-  return pairs;
+  return remove_needless_streams(std::move(pairs));
+}
+
+std::vector<IcePair> IcePairSelector::list_standby_pairs() const {
+  std::vector<IcePair> pairs;
+  for (const auto& [relayed_port, state] : allocations_) {
+    if (state.permitted_pair.allocation != nullptr) pairs.push_back(state.get_lowest_pair());
+  }
+  std::vector<IcePair> newest_pairs;
+  std::ranges::copy_if(pairs, std::back_inserter(newest_pairs), [&](const IcePair& pair) {
+    return std::ranges::none_of(
+        pairs, [&](const IcePair& other) { return other.allocation->replaces_allocation(*pair.allocation); });
+  });
+  return remove_needless_streams(std::move(newest_pairs));
 }
 
 void IcePairSelector::move_peer(const StunMessage& peer_check, uint16_t port) {
+  cancel_restart();
   Generation* generation = find_generation(peer_check.username.value_or(""));
   if (generation == nullptr || !is_steered_) return;
   offered_port_ = port;
+  has_tested_return_ = false;
   generation->is_peer_moved = true;
   generation->pair.peer.port = port;
   data_pair_ = generation->pair;
@@ -136,9 +252,9 @@ IcePairSelector::Generation* IcePairSelector::find_generation(const std::string&
 }
 
 IcePair IcePairSelector::get_pair(const Generation& generation) const {
-  const auto& [allocation, peer] = generation.pair;
   if (!is_steered_ || generation.is_peer_moved) return generation.pair;
-  return {allocation, allocations_.at(allocation->relayed_address.port).newest_stream_peer.value_or(peer)};
+  const AllocationState& state = get_state(*generation.pair.allocation);
+  return state.lowest_rank < CandidateRank::kOther ? state.get_lowest_pair() : generation.pair;
 }
 
 }  // namespace wovenline

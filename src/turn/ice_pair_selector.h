@@ -21,18 +21,22 @@ struct IcePair {
 
 class IcePairSelector {
  public:
-  // is_stream_peer says that the peer reaches its relay over TCP or TLS, so that candidate has a low priority.
-  void record_permission(const IcePair& pair, bool is_stream_peer);
+  // rank is that of pair.peer.
+  void record_permission(Instant now, const IcePair& pair, CandidateRank rank);
   // The client has sent an ICE check. Returns false if the peer need not get it.
   bool record_check(Instant now, const IcePair& pair, const StunMessage& check);
+  // It has answered a check of the peer.
+  void record_response(const IcePair& pair);
   // It has sent any other payload.
   void record_data(const IcePair& pair) {
     if (pair != sending_pair_) change_sending_pair(pair);
   }
   void remove_allocation(const TurnAllocation& allocation);
+  // Called several times a second.
+  void expire_restart(Instant now);
 
   // For an ICE check of the peer, or its response to one of the client's.
-  IcePair select_pair(const StunMessage& message);
+  IcePair select_pair(Instant now, const StunMessage& message);
   // For any other payload.
   const IcePair& get_data_pair() const { return data_pair_; }
   // The other relay steers the client, which may never have checked a pair of this one.
@@ -43,6 +47,8 @@ class IcePairSelector {
   bool has_open_offer() const { return offered_port_.has_value(); }
   // A pair for each network of the client, with that port during an offer.
   std::vector<IcePair> list_offered_pairs() const;
+  // The pairs that a takeover needs, which the client deletes unless it receives on them.
+  std::vector<IcePair> list_standby_pairs() const;
 
   bool has_ice() const { return !generations_.empty(); }
   bool is_steered() const { return is_steered_; }
@@ -56,20 +62,38 @@ class IcePairSelector {
     uint16_t network_cost = 0;
     bool is_peer_moved = false;
     bool has_response = false;
+    // The client gets nothing on it, so that it changes to the pairs of an ICE restart.
+    bool is_retired = false;
   };
   struct Transaction {
     TransactionId id{};
     IcePair pair;
   };
   struct AllocationState {
+    IcePair get_lowest_pair() const { return {permitted_pair.allocation, lowest_peer.value_or(permitted_pair.peer)}; }
+
     // By port, modulo the size.
     std::bitset<RelayedAddresses::kPortCount> permitted_ports;
     IcePair permitted_pair;
-    std::optional<SocketAddress> newest_stream_peer;
+    // The peer's candidate with the lowest priority, if possible of its newest gathering.
+    std::optional<SocketAddress> lowest_peer;
+    CandidateRank lowest_rank = CandidateRank::kFailover;
+    bool is_lowest_peer_new = false;
+    bool has_had_restart = false;
     // Of the last check.
     std::string username;
   };
 
+  const AllocationState& get_state(const TurnAllocation& allocation) const {
+    return allocations_.at(allocation.relayed_address.port);
+  }
+  void update_lowest_peer(AllocationState& state, const IcePair& pair, CandidateRank rank);
+  // Does nothing unless the allocation of state replaces the one in use.
+  void begin_restart(Instant now, AllocationState& state);
+  void cancel_restart();
+  // Returns false if the generation of the check is retired.
+  bool admit_check(const IcePair& pair, const std::string& username);
+  IcePair select_check_pair(Instant now, const std::string& username);
   Generation* find_generation(const std::string& username);
   void add_generation(Generation generation);
   IcePair get_pair(const Generation& generation) const;
@@ -82,6 +106,13 @@ class IcePairSelector {
   // responses on one pair alone, with a remote candidate of low priority, which any pair of the standby then exceeds.
   bool is_steered_ = false;
   std::optional<uint16_t> offered_port_;
+  // The pair of a takeover has the highest priority. From this time on, every second check of the peer tests the pair
+  // with the lowest, to which the client must return before it can follow another takeover.
+  Instant return_time_ = kNever;
+  bool has_tested_return_ = false;
+  // While the client has not connected on the pairs of an ICE restart: its deadline, and the former data_pair_.
+  Instant restart_deadline_ = kNever;
+  IcePair retired_pair_;
   // Both have the newest last.
   std::vector<Generation> generations_;
   std::deque<Transaction> transactions_;

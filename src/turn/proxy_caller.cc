@@ -33,18 +33,22 @@ ProxyCaller::ProxyCaller(Worker& worker, const TurnGrant& grant, InstanceId id, 
                .random = Random(id),
                // It refuses packets with an earlier stamp, and a TURN peer's stamps include the allowance.
                .now = worker.now - (grant.terms.peer_uses_turn ? kTurnAccessAllowance : 0ms),
-               .instance = {.id = id},
-               .relays = {worker.shared.config.self.id}},
+               .instance = {.id = id}},
       cipher_(grant.terms.end_to_end_key, grant.grant.call_id, grant.grant.participant),
       classifier_(grant.terms.audio_payload_types) {
   is_local_ = true;
-  for (const RelayId relay : grant.terms.relays) {
-    if (!context_.relays.contains(relay)) context_.relays.push_back(relay);
-  }
-  context_.heartbeat.is_assigned_elsewhere = context_.relays.front() != grant.terms.relays.front();
+  set_relays(grant.terms);
 }
 
-ProxyCaller& ProxyCaller::attach_caller(Worker& worker, const TurnGrant& grant, uint32_t failover_count,
+void ProxyCaller::set_relays(const TurnTerms& terms) {
+  context_.relays = {worker_.shared.config.self.id};
+  for (const RelayId relay : terms.relays) {
+    if (!context_.relays.contains(relay)) context_.relays.push_back(relay);
+  }
+  context_.heartbeat.is_assigned_elsewhere |= context_.relays.front() != terms.relays.front();
+}
+
+ProxyCaller& ProxyCaller::attach_caller(Worker& worker, const TurnGrant& grant, Succession succession,
                                         Listener& listener) {
   EntropySource& entropy = worker.shared.entropy;
   // Nobody has this key, so no datagram reaches the link.
@@ -53,7 +57,8 @@ ProxyCaller& ProxyCaller::attach_caller(Worker& worker, const TurnGrant& grant, 
   const auto id = std::max<InstanceId>(entropy.draw_integer(), 1);
   std::unique_ptr<ProxyCaller> owner(new ProxyCaller(worker, grant, id, keys, listener));
   ProxyCaller& caller = *owner;
-  caller.context_.counted_quality.failover_count = failover_count;
+  caller.succession_ = succession;
+  caller.context_.counted_quality.failover_count = succession == Succession::kNone ? 0 : 1;
   worker.connections.add_connection(std::move(owner));
   return caller;
 }
@@ -61,7 +66,7 @@ ProxyCaller& ProxyCaller::attach_caller(Worker& worker, const TurnGrant& grant, 
 void ProxyCaller::detach_caller(bool is_hang_up) {
   context_.now = worker_.now;
   if (presence_.is_primary && (is_hang_up || context_.has_ended)) {
-    update_heartbeat_reception(context_, peer_, receiver_, status_);
+    update_heartbeat();
     Detach detach{
         .quality = context_.heartbeat.quality, .end = InstanceEnd::kClosed, .end_uptime_ms = context_.get_uptime_ms()};
     if (!std::exchange(context_.has_ended, true)) {
@@ -72,6 +77,31 @@ void ProxyCaller::detach_caller(bool is_hang_up) {
   }
   listener_ = nullptr;
   close_connection(0s);
+}
+
+// The peer has sent to the successor since it was last heard here, except for the outage before that one's start.
+void ProxyCaller::detach_moved_caller(Instant successor_time) {
+  const Instant now = context_.now = worker_.now;
+  if (presence_.is_primary) {
+    const Instant reception_end_time =
+        peer_.has_received_from_peer() ? now - peer_.get_newest_packet_age() : context_.start_time;
+    receiver_.get_monitor().set_call_ended(reception_end_time, true);
+    update_heartbeat();
+    ReceptionCounts& counts = context_.heartbeat.quality;
+    if (const Duration outage = successor_time - reception_end_time; outage > 0us && peer_.was_peer_sending_audio()) {
+      counts.expected_packets[0] += outage / kAssumedAudioInterval;
+      counts.estimated_packets[0] += outage / kAssumedAudioInterval;
+      counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, outage / 1ms);
+    }
+    const Instant end_time =
+        successor_time > context_.start_time ? std::clamp(successor_time, heartbeat_time_, now) : now;
+    // Only a primary's heartbeat counts in the relay's metrics, and only another ends its session.
+    submit_heartbeat(true, end_time);
+    counts.is_final = true;
+    submit_heartbeat(false, end_time);
+    presence_.is_primary = false;
+  }
+  detach_caller(false);
 }
 
 void ProxyCaller::handle_close() {
@@ -92,7 +122,9 @@ bool ProxyCaller::has_lost_peer() const {
 void ProxyCaller::set_presence(const Presence& presence) {
   context_.now = worker_.now;
   const Presence previous = std::exchange(presence_, presence);
-  if (presence != previous || context_.heartbeat.sequence == 0) send_heartbeat();
+  if (presence.is_primary != previous.is_primary || presence.is_client_silent != previous.is_client_silent ||
+      context_.heartbeat.sequence == 0)
+    send_heartbeat();
   // It precedes the first payload, so that the peer's answer comes to this relay.
   if (presence.sends_reports && !previous.sends_reports) send_report();
 }
@@ -135,12 +167,20 @@ void ProxyCaller::send_payload(Instant arrival_time, Bytes payload) {
       classifier_.select_layer(now, payload, get_session().get_grant().rates_kbit_s[0]) == Layer::kAudio) {
     audio_time_ = now;
     seal_and_send(arrival_time, Stream::kAudio, payload);
+  } else if (is_video_declined(payload)) {
+    return;
   } else if (shaper_.can_send(now)) {
     seal_and_send(arrival_time, Stream::kVideo0, payload);
   } else {
     skip_video(shaper_.push_packet(arrival_time, payload));
     listener_->request_poll();
   }
+}
+
+// RTCP and DTLS that overflow the audio layer are no video.
+bool ProxyCaller::is_video_declined(Bytes payload) const {
+  return (peer_.get_report().declined_layer_mask >> to_index(Layer::kVideo0) & 1) != 0 && is_rtp_or_rtcp(payload) &&
+         !is_rtcp_type(get_payload_type(payload));
 }
 
 // The peer counts the packets as missed.
@@ -193,6 +233,11 @@ Instant ProxyCaller::poll() {
 
 void ProxyCaller::update_status() {
   const Instant now = status_time_ = context_.now;
+  if (is_status_frozen()) {
+    if (is_report_due()) send_report();
+    return;
+  }
+  if (presence_.has_client && now - listing_time_ >= kTurnCallerListInterval) list_caller();
   const AccessView access{.notice = presence_.is_client_silent ? nullptr : &notice_,
                           .uplink_cost = kTurnAccessAllowance};
   status_.update_status(now, access, peer_.get_report().closed ? std::optional(StatusReason::kCallEnded) : std::nullopt,
@@ -200,6 +245,21 @@ void ProxyCaller::update_status() {
   if (is_report_due()) send_report();
   if (now - heartbeat_time_ >= kHeartbeatInterval || status_.get_reason() != context_.heartbeat.reason)
     send_heartbeat();
+}
+
+bool ProxyCaller::is_status_frozen() const {
+  return presence_.is_in_doubt &&
+         (!peer_.has_received_from_peer() || peer_.get_newest_packet_age() > kDeliveryDeadline);
+}
+
+// Nobody else would tell the backend of this relay's crash.
+void ProxyCaller::list_caller() {
+  listing_time_ = context_.now;
+  ActiveCall call = make_active_call(get_session().get_grant());
+  call.turn_instance_id = context_.instance.id;
+  call.participant = context_.ticket.participant;
+  call.reason = get_session().is_degraded() ? get_session().get_details().reason : StatusReason::kNone;
+  worker_.shared.board.add_new_call(call);
 }
 
 bool ProxyCaller::is_report_due() const {
@@ -212,6 +272,7 @@ void ProxyCaller::send_report() {
   report_time_ = context_.now;
   PeerReport report = start_peer_report(context_, peer_, receiver_, status_);
   report.relays = context_.relays;
+  report.is_handover = succession_ == Succession::kHandover;
   report.egresses = {peer_.get_primary_relay()};
   report.receipts = peer_.list_receipts();
   report.audio_loss = peer_.find_audio_loss();
@@ -223,14 +284,23 @@ void ProxyCaller::send_report() {
   seal_and_send(context_.now, Stream::kReport, encode_message(PeerMessage{report}, buffer));
 }
 
+void ProxyCaller::update_heartbeat() {
+  update_heartbeat_reception(context_, peer_, receiver_, status_);
+  context_.heartbeat.quality.takeover_count = context_.get_failover_count();
+}
+
 void ProxyCaller::send_heartbeat() {
   heartbeat_time_ = context_.now;
-  update_heartbeat_reception(context_, peer_, receiver_, status_);
+  update_heartbeat();
+  submit_heartbeat(presence_.is_primary, context_.now);
+}
+
+void ProxyCaller::submit_heartbeat(bool is_primary, Instant time) {
   ++context_.heartbeat.sequence;
   CallerHeartbeat heartbeat = context_.heartbeat;
-  heartbeat.primary = presence_.is_primary;
-  heartbeat.role = presence_.is_primary ? PathRole::kActive : PathRole::kStandby;
-  heartbeat.uptime_ms = context_.get_uptime_ms();
+  heartbeat.primary = is_primary;
+  heartbeat.role = is_primary ? PathRole::kActive : PathRole::kStandby;
+  heartbeat.uptime_ms = std::min<int64_t>((time - context_.start_time) / 1ms, UINT32_MAX);
   if (presence_.is_client_silent && heartbeat.reason == StatusReason::kNone) heartbeat.reason = StatusReason::kNoRelay;
   get_session().handle_message(*this, heartbeat);
 }

@@ -37,15 +37,24 @@ class ProxyCaller final : public CallerLink {
     bool sends_reports = false;
     // The client has stopped sending.
     bool is_client_silent = false;
+    // The client has used this instance.
+    bool has_client = false;
+    // The other relay may be the one that serves the client, so the peer's silence here proves no outage.
+    bool is_in_doubt = false;
 
     bool operator==(const Presence&) const = default;
   };
 
+  // How an instance follows that of the other relay. kHandover loses no packet.
+  enum class Succession : uint8_t { kNone, kFailover, kHandover };
+
   // The worker's ConnectionTable owns the result. listener is used until detach_caller or handle_caller_close.
-  static ProxyCaller& attach_caller(Worker& worker, const TurnGrant& grant, uint32_t failover_count,
-                                    Listener& listener);
+  static ProxyCaller& attach_caller(Worker& worker, const TurnGrant& grant, Succession succession, Listener& listener);
   // With is_hang_up, the peer and the control nodes learn that the participant has left. No other call follows.
   void detach_caller(bool is_hang_up);
+  // In place of that, if the other relay serves the client. Its instance has started at successor_time.
+  void detach_moved_caller(Instant successor_time);
+  void set_relays(const TurnTerms& terms);
 
   void prefetch_send_state() const;
   void set_presence(const Presence& presence);
@@ -59,6 +68,7 @@ class ProxyCaller final : public CallerLink {
   bool has_ended() const { return context_.has_ended; }
   // The call is degraded, and nothing of the peer has arrived for kSessionTimeout.
   bool has_lost_peer() const;
+  Instant get_start_time() const { return context_.start_time; }
   bool has_received_from_peer() const { return peer_.has_received_from_peer(); }
 
  private:
@@ -70,12 +80,17 @@ class ProxyCaller final : public CallerLink {
   void handle_close() override;
 
   void seal_and_send(Instant arrival_time, Stream stream, Bytes payload);
+  bool is_video_declined(Bytes payload) const;
   void skip_video(size_t packet_count);
   void update_status();
   void update_shaper();
   bool is_report_due() const;
   void send_report();
+  bool is_status_frozen() const;
+  void update_heartbeat();
   void send_heartbeat();
+  void submit_heartbeat(bool is_primary, Instant time);
+  void list_caller();
 
   Listener* listener_;
   CallContext context_;
@@ -88,6 +103,8 @@ class ProxyCaller final : public CallerLink {
   Instant status_time_ = kDistantPast;
   Instant report_time_ = kDistantPast;
   Instant heartbeat_time_ = kDistantPast;
+  Instant listing_time_ = kDistantPast;
+  Succession succession_ = Succession::kNone;
   RelayNotice notice_;
   PeerTracker peer_{context_};
   FlowReceiver receiver_{context_};

@@ -8,6 +8,9 @@ namespace wovenline {
 // For each participant and relay. A browser allocates once per interface, URL and unbundled track.
 inline constexpr size_t kMaxAllocationsPerSession = 64;
 
+// Clients give their candidates a priority in this order, the lowest first.
+enum class CandidateRank : uint8_t { kStandbyTls, kPrimaryTls, kStandbyTcp, kPrimaryTcp, kOther, kFailover };
+
 class RelayedAddresses {
  public:
   // The ports of a call: for allocations over UDP, for those over TCP or TLS, and twice as many for failover.
@@ -23,6 +26,9 @@ class RelayedAddresses {
     return ip;
   }
 
+  // The stream allocations with an index from this on are those over TLS, unless either half is full.
+  static constexpr size_t kFirstTlsIndex = kMaxAllocationsPerSession / 2;
+
   // It is even, which satisfies EVEN-PORT. relay_index is the relay's index in TurnTerms::relays.
   uint16_t get_allocation_port(bool is_stream, size_t relay_index, size_t allocation_index) const {
     const size_t index = relay_index * kMaxAllocationsPerSession + allocation_index;
@@ -37,9 +43,17 @@ class RelayedAddresses {
     return address.port / kPortCount == get_first_port() / kPortCount &&
            address.ip == get_ip(participant, address.ip.is_ipv4());
   }
-  // Whether address belongs to an allocation over TCP or TLS.
-  bool is_stream_address_of(ParticipantIndex participant, const SocketAddress& address) const {
-    return is_address_of(participant, address) && address.port % kPortCount / kRangeSize == 1;
+  CandidateRank get_rank(ParticipantIndex participant, const SocketAddress& address) const {
+    // An SDK participant has any address, and a failover keeps its IP address.
+    if (address.port / kPortCount != get_first_port() / kPortCount) return CandidateRank::kOther;
+    const size_t range_index = address.port % kPortCount / kRangeSize;
+    if (range_index > 1) return CandidateRank::kFailover;
+    if (range_index == 0 || !is_address_of(participant, address)) return CandidateRank::kOther;
+    const size_t index = address.port % kRangeSize / 2;
+    const bool is_standby = index >= kMaxAllocationsPerSession;
+    if (index % kMaxAllocationsPerSession >= kFirstTlsIndex)
+      return is_standby ? CandidateRank::kStandbyTls : CandidateRank::kPrimaryTls;
+    return is_standby ? CandidateRank::kStandbyTcp : CandidateRank::kPrimaryTcp;
   }
 
  private:

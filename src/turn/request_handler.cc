@@ -192,7 +192,10 @@ std::string TurnRequestHandler::make_nonce(const NetworkPath& source, Instant ti
 
 bool TurnRequestHandler::has_fresh_nonce(const NetworkPath& source, const StunMessage& request) const {
   return request.nonce == make_nonce(source, worker_.now) ||
-         request.nonce == make_nonce(source, worker_.now - kNoncePeriod);
+         request.nonce == make_nonce(source, worker_.now - kNoncePeriod) ||
+         // libwebrtc sends a release only once, with the nonce of its last refresh.
+         (request.method == StunMethod::kRefresh && request.lifetime_s == 0 &&
+          request.nonce == make_nonce(source, worker_.now - 2 * kNoncePeriod));
 }
 
 void TurnRequestHandler::send_challenge(const NetworkPath& source, const StunMessage& request, StunError error) {

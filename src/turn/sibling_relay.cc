@@ -9,32 +9,54 @@ namespace {
 constexpr Duration kNoticeLifetime = 2500ms;
 // After a path has failed, a live relay answers the probe of another within this time and two direct round trips.
 constexpr Duration kFailureConfirmationTime = 40ms;
+// An isolated relay notices the loss of a remote relay at most this much later than that of its sibling.
+constexpr Duration kIsolationDetectionTime = 500ms;
+// After its isolation, its routes return one by one within this time.
+constexpr Duration kRouteRecoveryTime = 3s;
+// An ICE restart has ended by then.
+constexpr Duration kFormerSiblingLifetime = 30s;
 
 }  // namespace
 
 SiblingRelay::SiblingRelay(Worker& worker, const TurnGrant& grant)
     : worker_(worker), call_id_(grant.grant.call_id), peer_index_(grant.grant.participant ^ 1) {
-  for (const RelayId relay : grant.terms.relays) {
-    if (relay != worker.shared.config.self.id) id_ = relay;
+  set_terms(grant.terms);
+}
+
+void SiblingRelay::set_terms(const TurnTerms& terms) {
+  peer_relays_ = terms.peer_relays;
+  RelayId id = kNoRelay;
+  for (const RelayId relay : terms.relays) {
+    if (relay != worker_.shared.config.self.id) id = relay;
   }
+  if (id == id_) return;
+  former_id_ = std::exchange(id_, id);
+  replacement_time_ = worker_.now;
+  notice_time_ = kDistantPast;
 }
 
 void SiblingRelay::send_notice(const ServingNotice& notice) {
   const ByteVector body = encode_message(notice);
   const Route route{worker_.shared.config.self.id};
-  forward_packet({{.stream = Stream::kReport, .sender = peer_index_, .call_id = call_id_, .route = route}, body});
+  const Packet packet{{.stream = Stream::kReport, .sender = peer_index_, .call_id = call_id_, .route = route}, body};
+  forward_packet(packet);
+  if (worker_.now - replacement_time_ < kFormerSiblingLifetime) forward_packet_to(former_id_, packet);
 }
 
 std::optional<ServingNotice> SiblingRelay::receive_notice(const Packet& packet) {
   if (packet.header.route.front() != id_) return std::nullopt;
-  notice_time_ = worker_.now;
-  return decode_message<ServingNotice>(packet.body);
+  std::optional<ServingNotice> notice = decode_message<ServingNotice>(packet.body);
+  if (!notice) return std::nullopt;
+  notice_time_ = notice->kind == ServingNotice::Kind::kServing ? worker_.now : kDistantPast;
+  start_time_ = notice->uptime_ms ? worker_.now - *notice->uptime_ms * 1ms : kDistantPast;
+  is_stopping_ = notice->is_stopping;
+  return notice;
 }
 
-void SiblingRelay::forward_packet(Packet packet) {
+void SiblingRelay::forward_packet_to(RelayId relay, Packet packet) {
   PacketHeader& header = packet.header;
-  if (id_ == kNoRelay || was_crossed(header)) return;
-  const std::optional<Detour> detour = worker_.paths.find_detour(worker_.now, header.route, id_, kNoRelay, call_id_);
+  if (relay == kNoRelay || header.route.contains(relay)) return;
+  const std::optional<Detour> detour = worker_.paths.find_detour(worker_.now, header.route, relay, kNoRelay, call_id_);
   if (!detour) return worker_.increment_counter(RelayCounter::kUnroutablePackets);
   header.route = detour->route;
   header.delay_ahead += detour->delay;
@@ -44,12 +66,26 @@ void SiblingRelay::forward_packet(Packet packet) {
 
 bool SiblingRelay::is_serving() const { return worker_.now - notice_time_ < kNoticeLifetime; }
 
-bool SiblingRelay::detect_failure() {
-  if (id_ == kNoRelay) return true;
-  const PathChoice* path = worker_.paths.select_path(worker_.now, id_, call_id_, 0, 0);
+bool SiblingRelay::is_unreachable(RelayId relay) {
+  const PathChoice* path = worker_.paths.select_path(worker_.now, relay, call_id_, 0, 0);
   if (path == nullptr) return true;
-  const Duration delay = worker_.topology->get_region_delay(worker_.shared.config.self.id, id_);
+  const Duration delay = worker_.topology->get_region_delay(worker_.shared.config.self.id, relay);
   return path->is_egress_suspect && worker_.now - path->failure_time >= kFailureConfirmationTime + 4 * delay;
+}
+
+bool SiblingRelay::confirm_failure() {
+  const bool has_failed = detect_failure();
+  // If the peer has failed with the sibling, no packet of it shows the failure, and this relay can serve them both.
+  if (id_ == kNoRelay || peer_relays_.contains(id_)) return has_failed;
+  const auto is_reachable = [&](RelayId relay) {
+    return relay == worker_.shared.config.self.id || !is_unreachable(relay);
+  };
+  const bool is_isolated = std::ranges::none_of(peer_relays_, is_reachable);
+  if (is_isolated || !has_failed) {
+    confirmation_time_ =
+        std::max(confirmation_time_, worker_.now + (is_isolated ? kRouteRecoveryTime : kIsolationDetectionTime));
+  }
+  return worker_.now >= confirmation_time_;
 }
 
 }  // namespace wovenline

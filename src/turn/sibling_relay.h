@@ -9,6 +9,15 @@ namespace wovenline {
 struct Worker;
 
 struct ServingNotice {
+  // Release 0.3.0 takes each for kServing.
+  enum class Kind : uint8_t {
+    kServing,
+    // The sender is the primary and has a new session, as after its restart. A sibling that serves says so at once.
+    kJoining,
+    // The client has released its allocations at the sender without using one. A sibling that has one serves it.
+    kLeaving,
+  };
+
   // The peer's last ICE check. Only the peer can sign one, and the receiver needs one to take the client over.
   ByteVector peer_check;
   // The sender is drained, by its own stop or by the policy.
@@ -16,9 +25,13 @@ struct ServingNotice {
   // See IcePairSelector.
   bool is_steered = false;
   bool is_stopping = false;
+  Kind kind = Kind::kServing;
+  // Of the sender's instance.
+  std::optional<uint32_t> uptime_ms;
 
   auto tie_fields() {
-    return std::tuple(field<1>(peer_check), field<2>(requests_takeover), field<3>(is_steered), field<4>(is_stopping));
+    return std::tuple(field<1>(peer_check), field<2>(requests_takeover), field<3>(is_steered), field<4>(is_stopping),
+                      field<5>(kind), field<6>(uptime_ms));
   }
 };
 
@@ -26,25 +39,47 @@ class SiblingRelay {
  public:
   SiblingRelay(Worker& worker, const TurnGrant& grant);
 
+  // A later credential can name another sibling.
+  void set_terms(const TurnTerms& terms);
+  bool has_relay() const { return id_ != kNoRelay; }
+
   void send_notice(const ServingNotice& notice);
   // A notice travels like a report to the participant, from the epoch 0 that no instance has.
   static bool is_notice(const PacketHeader& header) { return header.epoch == 0; }
   std::optional<ServingNotice> receive_notice(const Packet& packet);
   // Drops a packet that has crossed the sibling, or cannot reach it.
-  void forward_packet(Packet packet);
+  void forward_packet(const Packet& packet) { forward_packet_to(id_, packet); }
 
   bool is_serving() const;
+  // It serves, but refuses the allocations of an ICE restart.
+  bool is_stopping() const { return is_serving() && is_stopping_; }
+  // When the instance with which it serves has started; kDistantPast if there is none, or that is unknown.
+  Instant get_start_time() const { return is_serving() ? start_time_ : kDistantPast; }
   bool was_crossed(const PacketHeader& header) const { return header.route.contains(id_); }
-  // Keeps the paths to the sibling under probes, so a standby calls it several times a second.
-  bool detect_failure();
+  // Whether this relay cannot reach the sibling.
+  bool detect_failure() { return id_ == kNoRelay || is_unreachable(id_); }
+  // Whether that is not this relay's own isolation. It keeps the paths under probes, so a standby calls it several
+  // times a second.
+  bool confirm_failure();
 
  private:
+  void forward_packet_to(RelayId relay, Packet packet);
+  bool is_unreachable(RelayId relay);
+
   Worker& worker_;
   const CallId call_id_;
   const ParticipantIndex peer_index_;
   // kNoRelay if the participant has one relay.
   RelayId id_ = kNoRelay;
+  // It gets notices for a while after it was replaced, because it may be the one that serves.
+  RelayId former_id_ = kNoRelay;
+  Instant replacement_time_ = kDistantPast;
+  AttachmentList peer_relays_;
   Instant notice_time_ = kDistantPast;
+  Instant start_time_ = kDistantPast;
+  bool is_stopping_ = false;
+  // A failure of the sibling counts from this time on.
+  Instant confirmation_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

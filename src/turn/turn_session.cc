@@ -22,10 +22,20 @@ constexpr Duration kIdleClientTimeout = 60s;
 constexpr Duration kSiblingWaitTime = 1s;
 // After this long, libwebrtc has found its selected pair silent, and checks the others by itself.
 constexpr Duration kTakeoverTime = 3s;
-// Below the 30 s after which a NAT drops an idle mapping, and libwebrtc an idle pair.
-constexpr Duration kKeepaliveInterval = 10s;
+// Below the 10 s after which libwebrtc deletes a pair that has never received. A NAT keeps an idle mapping for 30 s.
+constexpr Duration kKeepaliveInterval = 8s;
+// The sibling answers a notice within this time.
+constexpr Duration kNoticeReplyTime = 500ms;
+// The sibling may take over during a stall of this length. A session is polled at least every kUpdateInterval.
+constexpr Duration kMinStallDuration = 300ms;
+// Closing a connection sends RTCP and a DTLS alert, which a release on another allocation can overtake by this much.
+constexpr Duration kMaxCloseDuration = 1s;
 // Several times the usual size. A notice with a larger check might not fit a message of the trunk.
 constexpr size_t kMaxCheckSize = 1024;
+
+size_t find_relay_index(const Worker& worker, const TurnTerms& terms) {
+  return std::ranges::find(terms.relays, worker.shared.config.self.id) - terms.relays.begin();
+}
 
 }  // namespace
 
@@ -34,24 +44,41 @@ TurnSession::TurnSession(Worker& worker, TurnGrant grant, std::vector<TurnSessio
       poll_queue_(poll_queue),
       addresses_(grant.grant.call_id),
       grant_(std::move(grant)),
-      relay_index_(std::ranges::find(grant_.terms.relays, worker.shared.config.self.id) - grant_.terms.relays.begin()),
       sibling_(worker, grant_) {
+  poll_time_ = worker.now;
+  relay_index_ = find_relay_index(worker, grant_.terms);
+  if (relay_index_ == 0) {
+    ringing_time_ = worker.now + (sibling_.has_relay() ? kNoticeReplyTime : 0ms);
+    sibling_.send_notice({.kind = ServingNotice::Kind::kJoining});
+  }
   enter_state(relay_index_ == 0 ? State::kServing : State::kStandby);
+}
+
+void TurnSession::adopt_grant(const TurnGrant& grant) {
+  if (grant.sealed_grant == grant_.sealed_grant) return;
+  grant_ = grant;
+  relay_index_ = find_relay_index(worker_, grant_.terms);
+  sibling_.set_terms(grant_.terms);
+  notice_time_ = kDistantPast;
+  if (caller_ != nullptr) caller_->set_relays(grant_.terms);
 }
 
 TurnAllocation& TurnSession::add_allocation(const NetworkPath& path, bool is_ipv4) {
   SocketAddress address{addresses_.get_ip(grant_.grant.participant, is_ipv4)};
   const auto has_port = [&](const TurnAllocation& other) { return other.relayed_address.port == address.port; };
-  do {
-    address.port = addresses_.get_allocation_port(path.transport != Transport::kUdp, relay_index_,
-                                                  next_allocation_index_++ % kMaxAllocationsPerSession);
-  } while (std::ranges::any_of(allocations_, has_port));
-  was_released_ = false;
-  return allocations_.emplace_back(*this, path, address);
+  const bool is_stream = path.transport != Transport::kUdp;
+  // TurnStreamListener gives TLS the port_index 1.
+  const size_t first_index = is_stream && path.port_index != 0 ? RelayedAddresses::kFirstTlsIndex : 0;
+  const size_t offset =
+      next_allocation_index_++ % (is_stream ? RelayedAddresses::kFirstTlsIndex : kMaxAllocationsPerSession);
+  for (size_t index = first_index + offset; address.port == 0 || std::ranges::any_of(allocations_, has_port); ++index)
+    address.port = addresses_.get_allocation_port(is_stream, relay_index_, index % kMaxAllocationsPerSession);
+  release_time_ = leave_time_ = kNever;
+  return allocations_.emplace_back(*this, path, address, worker_.now);
 }
 
 void TurnSession::remove_allocation(const TurnAllocation& allocation, bool is_released) {
-  was_released_ |= is_released;
+  if (is_released) release_time_ = worker_.now;
   pairs_.remove_allocation(allocation);
   allocations_.remove_if([&](const TurnAllocation& other) { return &other == &allocation; });
   request_poll();
@@ -68,60 +95,63 @@ bool TurnSession::is_peer_address(const SocketAddress& address) const {
 void TurnSession::record_permission(const TurnAllocation& allocation, SocketAddress peer) {
   // The port of a permission may be arbitrary. That of the peer's first allocation is the best guess.
   if (!is_peer_address(peer)) peer.port = addresses_.get_allocation_port(false, 0, 0);
-  pairs_.record_permission({&allocation, peer}, addresses_.is_stream_address_of(grant_.grant.participant ^ 1, peer));
+  pairs_.record_permission(worker_.now, {&allocation, peer}, addresses_.get_rank(grant_.grant.participant ^ 1, peer));
 }
 
 void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddress& peer, Bytes payload,
                                   Instant arrival_time) {
-  const Instant now = allocation.payload_time = worker_.now;
+  const Instant now = worker_.now;
   if (caller_ == nullptr) return;
-  if (payload_time_ != now) caller_->prefetch_send_state();
-  if (caller_->has_ended()) return;
+  if (std::exchange(allocation.payload_time, now) != now) caller_->prefetch_send_state();
+  // What has waited through a stall does not show which relay the client uses now.
+  if (caller_->has_ended() || (state_ == State::kStandby && now - arrival_time > kDeliveryDeadline)) return;
+  detect_stall();
+  const bool is_media = is_rtp_or_rtcp(payload) && !is_rtcp_type(get_payload_type(payload));
+  if (release_time_ != kNever && (is_media || now - release_time_ > kMaxCloseDuration)) release_time_ = kNever;
   if (!is_stun(payload)) {
-    // Closing a connection sends RTCP and a DTLS alert, which a release on another allocation can overtake.
-    was_released_ =
-        was_released_ && (is_dtls(payload) || (is_rtp_or_rtcp(payload) && is_rtcp_type(get_payload_type(payload))));
     pairs_.record_data({&allocation, peer});
     if (is_rtp_or_rtcp(payload)) periodic_payload_time_ = now;
     if (state_ != State::kServing) enter_state(State::kServing);
-  } else {
-    const std::optional<StunMessage> message = decode_ice_message(payload);
-    if (message && !message->is_response()) {
-      const Duration interval = now - std::exchange(check_time_, now);
-      if (interval >= kMinConsentInterval && interval < kClientSilenceTime) periodic_payload_time_ = now;
-      if (!pairs_.record_check(now, {&allocation, peer}, *message)) return;
-    }
-    if (state_ == State::kStandby && pairs_.has_ice() && !accepts_check()) return;
-    if (state_ == State::kStandby) enter_state(sibling_.detect_failure() ? State::kTakingOver : State::kServing);
+  } else if (!receive_stun({&allocation, peer}, payload)) {
+    return;
   }
-  if (now - std::exchange(payload_time_, now) >= kClientSilenceTime) {
+  if (arrival_time - std::exchange(payload_time_, std::max(payload_time_, arrival_time)) >= kClientSilenceTime) {
     has_served_ = true;
+    ringing_time_ = kNever;
     update_presence();
   }
   caller_->send_payload(arrival_time, payload);
 }
 
+bool TurnSession::receive_stun(const IcePair& pair, Bytes payload) {
+  const Instant now = worker_.now;
+  const std::optional<StunMessage> message = decode_ice_message(payload);
+  if (message && message->message_class == StunClass::kSuccess) pairs_.record_response(pair);
+  if (message && !message->is_response()) {
+    const Duration interval = now - std::exchange(check_time_, now);
+    if (interval >= kMinConsentInterval && interval < kClientSilenceTime) periodic_payload_time_ = now;
+    if (!pairs_.record_check(now, pair, *message)) return false;
+  }
+  if (state_ != State::kStandby) return true;
+  if (pairs_.has_ice() && !accepts_check()) return false;
+  enter_state(sibling_.detect_failure() ? State::kTakingOver : State::kServing);
+  return true;
+}
+
 bool TurnSession::accepts_check() {
-  if (sibling_.detect_failure()) return true;
-  if (sibling_.is_serving()) return false;
+  // A steered client checks the standby's pairs while it is served. Any other does so only while it connects.
+  if (pairs_.is_steered() ? has_sibling_failed_ : sibling_.detect_failure() || sibling_.is_stopping()) return true;
+  if (sibling_.is_serving() || (!peer_check_.empty() && sibling_.detect_failure())) return false;
   unanswered_check_time_ = std::min(unanswered_check_time_, worker_.now);
   return relay_index_ == 0 || worker_.now - unanswered_check_time_ >= kSiblingWaitTime;
 }
 
 bool TurnSession::intercept_packet(const Packet& packet) {
+  detect_stall();
   if (SiblingRelay::is_notice(packet.header)) {
-    std::optional<ServingNotice> notice = sibling_.receive_notice(packet);
-    if (!notice) return true;
-    unanswered_check_time_ = kNever;
-    if (state_ == State::kStandby) {
-      peer_check_ = std::move(notice->peer_check);
-      if (const auto check = decode_ice_message(peer_check_); check && notice->is_steered)
-        pairs_.adopt_generation(*check);
-      if (notice->requests_takeover && (notice->is_stopping || !worker_.should_move_callers()))
-        next_state_ = State::kTakingOver;
-    } else if (!notice->requests_takeover && worker_.now - payload_time_ > kActivityTime) {
-      next_state_ = State::kStandby;
-    }
+    // It may have waited through the stall.
+    if (state_ != State::kStandby && worker_.now - resume_time_ < kMinStallDuration) return true;
+    if (std::optional<ServingNotice> notice = sibling_.receive_notice(packet)) handle_notice(std::move(*notice));
   } else if (state_ != State::kStandby) {
     return false;
   } else if (needs_takeover(packet.header)) {
@@ -133,9 +163,37 @@ bool TurnSession::intercept_packet(const Packet& packet) {
   return true;
 }
 
+void TurnSession::handle_notice(ServingNotice notice) {
+  const bool is_client_active = worker_.now - payload_time_ <= kActivityTime;
+  if (notice.kind != ServingNotice::Kind::kServing) {
+    const bool is_leaving = notice.kind == ServingNotice::Kind::kLeaving && !allocations_.empty();
+    if (is_leaving && state_ == State::kStandby) {
+      next_state_ = State::kServing;
+      ringing_time_ = worker_.now;
+    }
+    if (is_leaving || is_client_active) {
+      owes_notice_ = true;
+      update_time_ = kDistantPast;
+      request_poll();
+    }
+    return;
+  }
+  unanswered_check_time_ = kNever;
+  if (state_ == State::kStandby) {
+    peer_check_ = std::move(notice.peer_check);
+    if (const auto check = decode_ice_message(peer_check_); check && notice.is_steered) pairs_.adopt_generation(*check);
+    if (notice.requests_takeover && (notice.is_stopping || !worker_.should_move_callers()))
+      next_state_ = State::kTakingOver;
+  } else if (!notice.requests_takeover && !is_client_active) {
+    next_state_ = State::kStandby;
+  }
+}
+
 bool TurnSession::needs_takeover(const PacketHeader& header) {
   // The client is lost or not connected yet, and its next check decides.
   if (pairs_.has_ice() && peer_check_.empty()) return false;
+  // Only a steered ICE client follows an offer. The sibling may yet deliver to any other.
+  if (!peer_check_.empty() && !pairs_.is_steered()) return false;
   return sibling_.detect_failure() || (!sibling_.is_serving() && (relay_index_ == 0 || sibling_.was_crossed(header)));
 }
 
@@ -150,6 +208,7 @@ void TurnSession::handle_caller_close() {
 
 // A new instance refuses what was sent before its start, which the sibling may have delivered.
 void TurnSession::enter_state(State state) {
+  const bool is_offer_unused = is_offer_unanswered();
   const bool changes_instance = std::exchange(state_, state) == State::kStandby || state == State::kStandby;
   state_time_ = keepalive_time_ = worker_.now;
   update_time_ = kDistantPast;
@@ -160,24 +219,45 @@ void TurnSession::enter_state(State state) {
       pairs_.move_peer(*check, addresses_.get_failover_port(worker_.random()));
   }
   if (!changes_instance) return;
+  // A takeover that the client has not followed leaves it with the sibling too.
+  const bool has_moved = state == State::kStandby && (sibling_.is_serving() || is_offer_unused);
   payload_time_ = kDistantPast;
   has_delivered_ = false;
-  if (state == State::kStandby) peer_check_.clear();
-  if (caller_ != nullptr) caller_->detach_caller(false);
-  caller_ = &ProxyCaller::attach_caller(worker_, grant_, peer_check_.empty() ? 0 : 1, *this);
+  if (state == State::kStandby) {
+    peer_check_.clear();
+    ringing_time_ = kNever;
+  }
+  if (caller_ != nullptr)
+    has_moved ? caller_->detach_moved_caller(sibling_.get_start_time()) : caller_->detach_caller(false);
+  using enum ProxyCaller::Succession;
+  const bool is_handover = sibling_.is_serving() && !sibling_.detect_failure();
+  caller_ = &ProxyCaller::attach_caller(worker_, grant_,
+                                        peer_check_.empty() ? kNone : (is_handover ? kHandover : kFailover), *this);
   update_presence();
 }
 
 void TurnSession::update_state() {
   const Instant now = worker_.now;
+  pairs_.expire_restart(now);
   if (state_ == State::kStandby) {
     // No packet of the peer arrives if its relay has failed too.
-    if (pairs_.is_steered() && !peer_check_.empty() && sibling_.detect_failure()) enter_state(State::kTakingOver);
+    has_sibling_failed_ = pairs_.is_steered() && sibling_.confirm_failure();
+    if (has_sibling_failed_ && !peer_check_.empty()) enter_state(State::kTakingOver);
   } else if (is_client_lost()) {
     enter_state(State::kStandby);
   } else if (state_ == State::kTakingOver && now - state_time_ > kTakeoverTime) {
-    enter_state(State::kServing);
+    enter_state(is_offer_unanswered() ? State::kStandby : State::kServing);
   }
+  update_presence();
+}
+
+bool TurnSession::is_offer_unanswered() const {
+  return state_ == State::kTakingOver && pairs_.is_steered() && payload_time_ == kDistantPast;
+}
+
+void TurnSession::detect_stall() {
+  if (worker_.now - poll_time_ < kMinStallDuration) return;
+  poll_time_ = resume_time_ = worker_.now;
   update_presence();
 }
 
@@ -189,26 +269,55 @@ bool TurnSession::sends_periodically() const {
 // ringing has lost nobody.
 bool TurnSession::is_client_lost() const {
   const Duration timeout = pairs_.has_ice() && !sends_periodically() ? kIdleClientTimeout : kSessionTimeout;
-  if (worker_.now - std::max(payload_time_, state_time_) <= timeout) return false;
+  if (worker_.now - std::max({payload_time_, state_time_, resume_time_}) <= timeout) return false;
   return pairs_.has_ice() || (caller_->has_lost_peer() && (has_served_ || caller_->has_received_from_peer()));
 }
 
 void TurnSession::update_presence() {
   const bool is_in_use = payload_time_ != kDistantPast || (has_delivered_ && !pairs_.has_ice());
   const Duration silence_time = sends_periodically() ? kClientSilenceTime : kIdleClientSilenceTime;
-  const bool is_silent = is_in_use && pairs_.has_ice() && worker_.now - payload_time_ >= silence_time;
-  const bool is_ringing = state_ == State::kServing && relay_index_ == 0 && !has_served_;
+  const bool is_silent =
+      is_in_use && pairs_.has_ice() && worker_.now - std::max(payload_time_, resume_time_) >= silence_time;
+  const bool is_ringing = state_ == State::kServing && worker_.now >= ringing_time_;
   // The peer seals its media for the instance whose reports it gets. Other ICE clients would not follow.
   const bool invites_peer = state_ == State::kTakingOver && (pairs_.is_steered() || !pairs_.has_ice());
-  caller_->set_presence(
-      {is_in_use || is_ringing || invites_peer, (is_in_use && !is_silent) || invites_peer, is_silent});
+  // The notices of a sibling that has taken over during a stall can follow the client's last payloads by seconds.
+  const bool may_have_moved = payload_time_ < resume_time_ && worker_.now - resume_time_ < kClientSilenceTime;
+  caller_->set_presence({.is_primary = is_in_use || is_ringing || invites_peer,
+                         .sends_reports = (is_in_use && !is_silent) || invites_peer,
+                         .is_client_silent = is_silent,
+                         .has_client = is_in_use,
+                         .is_in_doubt = (may_have_moved && sibling_.has_relay()) || is_offer_unanswered() ||
+                                        sibling_.get_start_time() > caller_->get_start_time()});
+}
+
+bool TurnSession::end_session() {
+  if (sibling_.is_serving() && !caller_->has_ended()) {
+    caller_->detach_moved_caller(sibling_.get_start_time());
+    return true;
+  }
+  const bool is_hang_up = allocations_.empty() && release_time_ != kNever;
+  // libnice keeps one of its allocations at either relay, and releases the others at once.
+  if (is_hang_up && ringing_time_ != kNever && sibling_.has_relay() && !caller_->has_ended()) {
+    if (leave_time_ == kNever) {
+      leave_time_ = worker_.now;
+      sibling_.send_notice({.kind = ServingNotice::Kind::kLeaving});
+    }
+    if (worker_.now - leave_time_ < kNoticeReplyTime) return false;
+    update_presence();
+  }
+  caller_->detach_caller(is_hang_up);
+  return true;
 }
 
 std::optional<Instant> TurnSession::poll(ClientSink& sink) {
   if (caller_ == nullptr) return std::nullopt;
+  detect_stall();
+  poll_time_ = worker_.now;
   if (allocations_.empty() || caller_->has_ended() || (state_ == State::kStandby && worker_.is_draining())) {
-    caller_->detach_caller(allocations_.empty() && was_released_ && !sibling_.is_serving());
-    return std::nullopt;
+    if (end_session()) return std::nullopt;
+    is_queued_ = false;
+    return worker_.now + kUpdateInterval;
   }
   is_queued_ = false;
   if (next_state_) enter_state(*next_state_);
@@ -227,7 +336,7 @@ void TurnSession::deliver_payload(Bytes payload, DatagramSink& sink) {
     return send_on_pair(pairs_.get_data_pair(), payload, sink);
   }
   const std::optional<StunMessage> message = decode_ice_message(payload);
-  const IcePair pair = message ? pairs_.select_pair(*message) : pairs_.get_data_pair();
+  const IcePair pair = message ? pairs_.select_pair(worker_.now, *message) : pairs_.get_data_pair();
   if (pair.allocation == nullptr) return;
   if (message && !message->is_response() && payload.size() <= kMaxCheckSize &&
       (peer_check_.empty() || pair == pairs_.get_data_pair()))
@@ -251,22 +360,31 @@ void TurnSession::send_on_pair(const IcePair& pair, Bytes payload, DatagramSink&
 
 void TurnSession::send_periodic_messages(DatagramSink& sink) {
   const Instant now = worker_.now;
-  if (state_ == State::kTakingOver) {
-    if (!pairs_.has_open_offer()) return;
+  if (state_ != State::kStandby) {
+    send_notice();
+    if (state_ != State::kTakingOver || !pairs_.has_open_offer()) return;
     for (const IcePair& pair : pairs_.list_offered_pairs()) send_on_pair(pair, peer_check_, sink);
-  } else if (state_ == State::kServing) {
-    const bool requests_takeover = worker_.should_move_callers() && pairs_.is_steered();
-    if (payload_time_ <= notice_time_ || (now - notice_time_ < kNoticeInterval && !worker_.is_draining())) return;
-    notice_time_ = now;
-    sibling_.send_notice({peer_check_, requests_takeover, pairs_.is_steered(), worker_.is_draining()});
-  } else if (pairs_.is_steered() && now - keepalive_time_ >= kKeepaliveInterval) {
+  } else if (pairs_.is_steered() && now - keepalive_time_ >= kKeepaliveInterval && sibling_.is_serving()) {
     keepalive_time_ = now;
-    if (!sibling_.is_serving()) return;
     // The keepalive of RFC 8445, section 11, which needs no credential.
     StunMessage keepalive{.message_class = StunClass::kIndication, .has_fingerprint = true};
     SeededEntropy(worker_.random()).fill_bytes(keepalive.transaction_id);
-    for (const IcePair& pair : pairs_.list_offered_pairs()) send_on_pair(pair, encode_stun(keepalive), sink);
+    for (const IcePair& pair : pairs_.list_standby_pairs()) send_on_pair(pair, encode_stun(keepalive), sink);
   }
+}
+
+void TurnSession::send_notice() {
+  const Instant now = worker_.now;
+  const bool is_due = payload_time_ > std::max(notice_time_, now - kActivityTime - kUpdateInterval) &&
+                      (now - notice_time_ >= kNoticeInterval || worker_.is_draining());
+  if (!std::exchange(owes_notice_, false) && !is_due) return;
+  notice_time_ = now;
+  sibling_.send_notice(
+      {.peer_check = peer_check_,
+       .requests_takeover = state_ == State::kServing && worker_.should_move_callers() && pairs_.is_steered(),
+       .is_steered = pairs_.is_steered(),
+       .is_stopping = worker_.is_draining(),
+       .uptime_ms = (now - caller_->get_start_time()) / 1ms});
 }
 
 }  // namespace wovenline

@@ -15,10 +15,12 @@ class TurnSession final : ProxyCaller::Listener {
   // The session adds itself to poll_queue when it needs a poll before its timeout.
   TurnSession(Worker& worker, TurnGrant grant, std::vector<TurnSession*>& poll_queue);
 
+  // That of a new allocation, which may name other relays.
+  void adopt_grant(const TurnGrant& grant);
   // The session has fewer than kMaxAllocationsPerSession.
   TurnAllocation& add_allocation(const NetworkPath& path, bool is_ipv4);
   // is_released says that the client has deleted it with a Refresh. The end of the last one is a hang-up if the client
-  // has released any since it last sent media.
+  // has just released any.
   void remove_allocation(const TurnAllocation& allocation, bool is_released);
   // Only the other participant is reachable. An SDK has no relayed address, so any address stands for it.
   bool is_peer_ip(const IpAddress& ip) const;
@@ -48,7 +50,14 @@ class TurnSession final : ProxyCaller::Listener {
   bool intercept_packet(const Packet& packet) override;
   void handle_caller_close() override;
 
+  void handle_notice(ServingNotice notice);
+  // Returns false if the peer need not get payload, which is STUN.
+  bool receive_stun(const IcePair& pair, Bytes payload);
   void enter_state(State state);
+  // Returns false while the sibling may yet say that the client has an allocation there.
+  bool end_session();
+  bool is_offer_unanswered() const;
+  void detect_stall();
   void update_state();
   // Whether the client was sending consent checks, RTP or RTCP at its last payload.
   bool sends_periodically() const;
@@ -61,6 +70,7 @@ class TurnSession final : ProxyCaller::Listener {
   void store_peer_check(const StunMessage& check, Bytes bytes);
   void send_on_pair(const IcePair& pair, Bytes payload, DatagramSink& sink);
   void send_periodic_messages(DatagramSink& sink);
+  void send_notice();
 
   Worker& worker_;
   std::vector<TurnSession*>& poll_queue_;
@@ -73,13 +83,16 @@ class TurnSession final : ProxyCaller::Listener {
   Instant payload_time_ = kDistantPast;
   Instant periodic_payload_time_ = kDistantPast;
   Instant update_time_ = kDistantPast;
+  // The end of the last poll.
+  Instant poll_time_;
   bool has_delivered_ = false;
-  bool was_released_ = false;
+  // kNever unless the client may be closing its connection.
+  Instant release_time_ = kNever;
   IcePairSelector pairs_;
 
-  const TurnGrant grant_;
+  TurnGrant grant_;
   // This relay's index in TurnTerms::relays.
-  const size_t relay_index_;
+  size_t relay_index_ = 0;
   SiblingRelay sibling_;
   std::list<TurnAllocation> allocations_;
   size_t next_allocation_index_ = 0;
@@ -87,11 +100,21 @@ class TurnSession final : ProxyCaller::Listener {
   std::optional<State> next_state_;
   Instant state_time_;
   bool has_served_ = false;
+  // From this time until its first payload, the client counts as attached to this relay. kNever if it does not.
+  Instant ringing_time_ = kNever;
+  // When this relay last resumed after a stall.
+  Instant resume_time_ = kDistantPast;
+  // Of the notice of Kind::kLeaving.
+  Instant leave_time_ = kNever;
+  // As of the last update. See SiblingRelay::confirm_failure.
+  bool has_sibling_failed_ = false;
   // See ServingNotice.
   ByteVector peer_check_;
   // Since when the client has sent checks to this standby while the sibling was not serving.
   Instant unanswered_check_time_ = kNever;
   Instant check_time_ = kDistantPast;
+  // The sibling has asked for a notice.
+  bool owes_notice_ = false;
   Instant notice_time_ = kDistantPast;
   Instant keepalive_time_ = kDistantPast;
 };

@@ -116,6 +116,8 @@ struct PeerReport {
   uint8_t declined_layer_mask = 0;
   // This caller has heard more than one instance of the peer.
   bool knows_other_instance = false;
+  // This instance has taken over from a running one, so no packet was lost between them.
+  bool is_handover = false;
   // With closed: the time from the close to this report.
   Duration close_age{};
   // Each request increments its layer's counter.
@@ -126,14 +128,14 @@ struct PeerReport {
   std::optional<AudioWindow> audio_loss;
 
   auto tie_fields() {
-    return std::tuple(field<1>(relays), field<2>(receipts), field<3>(reception), field<4>(peer_silent),
-                      field<5>(closed), field<6>(path_too_slow), field<7>(call_shed), field<8>(access_state),
-                      field<9>(key_frame_source), field<10>(egresses), field<11>(downlink_video_limit),
-                      field<12>(rates_kbit_s), field<13, AsMilliseconds>(access_round_trip_time),
-                      field<14>(sent_counts), field<15>(key_frame_counters), field<16>(uptime),
-                      field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask), field<30>(clock_uncertain),
-                      field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
-                      field<19>(is_route_narrow), field<24>(downlink_audio_limit), field<20>(follows_target));
+    return std::tuple(
+        field<1>(relays), field<2>(receipts), field<3>(reception), field<4>(peer_silent), field<5>(closed),
+        field<6>(path_too_slow), field<7>(call_shed), field<8>(access_state), field<9>(key_frame_source),
+        field<10>(egresses), field<11>(downlink_video_limit), field<12>(rates_kbit_s),
+        field<13, AsMilliseconds>(access_round_trip_time), field<14>(sent_counts), field<15>(key_frame_counters),
+        field<16>(uptime), field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask),
+        field<30>(clock_uncertain), field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
+        field<19>(is_route_narrow), field<24>(downlink_audio_limit), field<20>(follows_target), field<31>(is_handover));
   }
 };
 

@@ -30,6 +30,8 @@ struct ReceptionCounts {
   // Video was lost whose key frames the application does not mark, or is taken to be lost in an outage.
   bool are_freezes_estimated = false;
   uint32_t failover_count = 0;
+  // The part of failover_count that started the instance, as for a TURN client, and not a further session of it.
+  uint32_t takeover_count = 0;
   // How many instances of the peer were heard after the first.
   uint32_t peer_restart_count = 0;
   // The instance has stopped, and these are its last counts.
@@ -40,7 +42,7 @@ struct ReceptionCounts {
     return std::tuple(field<1>(expected_packets), field<2>(on_time_packets), field<3>(longest_audio_gap_ms),
                       field<4>(bad_window_count), field<5>(video_freeze_count), field<6>(failover_count),
                       field<7>(is_final), field<8>(estimated_packets), field<9>(video_freeze_ms),
-                      field<10>(are_freezes_estimated), field<11>(peer_restart_count));
+                      field<10>(are_freezes_estimated), field<11>(peer_restart_count), field<12>(takeover_count));
   }
 };
 

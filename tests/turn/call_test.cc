@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "flow/bundle_classifier.h"
+#include "turn/media_helpers.h"
 #include "turn/stream_output_queue.h"
 #include "turn/support/turn_mesh.h"
 #include "turn/video_shaper.h"
@@ -12,38 +13,6 @@ namespace wovenline {
 namespace {
 
 using enum StunError;
-
-// Each packet's number is its send time in milliseconds.
-uint32_t get_number(Instant time) { return time.time_since_epoch() / 1ms; }
-
-// Sends 50 audio packets a second, and twice as many video packets of video_size.
-void send_media(TurnMesh& mesh, std::initializer_list<const TurnTestClient*> senders, Duration duration,
-                size_t video_size = 0) {
-  for (int step = 0; step < duration / 10ms; ++step) {
-    for (const TurnTestClient* sender : senders) {
-      if (step % 2 == 0) sender->send_channel_data(make_rtp_packet(TurnMesh::kAudioType, get_number(mesh.get_time())));
-      if (video_size > 0)
-        sender->send_channel_data(make_rtp_packet(TurnMesh::kVideoType, get_number(mesh.get_time()), video_size));
-    }
-    mesh.run_for(10ms);
-  }
-}
-
-// Counts the packets of payload_type that the clients of one participant have got, and checks promise 1 on them.
-size_t count_packets(std::initializer_list<const TurnTestClient*> receivers,
-                     uint8_t payload_type = TurnMesh::kAudioType) {
-  std::set<uint32_t> numbers;
-  for (const TurnTestClient* receiver : receivers) {
-    for (const auto& [time, peer, payload] : receiver->deliveries) {
-      if (!is_rtp_or_rtcp(payload) || get_payload_type(payload) != payload_type) continue;
-      const uint32_t number = read_rtp_number(payload);
-      EXPECT_TRUE(numbers.insert(number).second) << "duplicate of " << number;
-      EXPECT_EQ(payload, make_rtp_packet(payload_type, number, payload.size()));
-      EXPECT_LE(get_number(time) - number, 400);
-    }
-  }
-  return numbers.size();
-}
 
 TEST(TurnCall, FirstIndicationArrivesFromThePeersAddressInBothFamiliesOnAnyWorker) {
   TurnMesh mesh("ab", 4);
@@ -179,6 +148,22 @@ TEST(TurnCall, AnyAddressStandsForAnSdkParticipant) {
   EXPECT_EQ(caller.client->get_status_reason(), StatusReason::kCallEnded);
 }
 
+TEST(TurnCall, VideoThatAnSdkHasDeclinedIsNotSent) {
+  TurnMesh mesh("ab");
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  TurnTestClient& client = mesh.add_client(1, TurnMesh::make_credential(mesh.issue_ticket(5, 0, {1}, {2}), false));
+  ASSERT_EQ(client.allocate_address(), kNone);
+  ASSERT_EQ(client.bind_channel(SocketAddress::parse_text("192.0.2.99:5004").value()), kNone);
+  const auto count_video = [&] {
+    send_media(mesh, {&client}, 1s, 200);
+    return caller.client->get_statistics().expected_packets[to_index(Layer::kVideo0)];
+  };
+  EXPECT_GT(count_video(), 0);
+  caller.client->set_layer_subscribed(Layer::kVideo0, false);
+  const uint64_t packet_count = count_video();
+  EXPECT_EQ(count_video(), packet_count);
+}
+
 // The parameter is the length of the SDK's outage in seconds.
 using TurnLateHangUpTest = testing::TestWithParam<int>;
 
@@ -245,6 +230,15 @@ TEST_F(TurnStreamEndTest, IsNoHangUpAndTheClientCanReturn) {
   connect_client();
   EXPECT_NE(peer_.client->get_status(), CallStatus::kUnreachable);
   EXPECT_GE(client_.deliveries.size(), 90);
+}
+
+TEST_F(TurnStreamEndTest, IsNoHangUpLongAfterAReleaseWithOnlyADataChannel) {
+  ASSERT_EQ(unused_.refresh_allocation(0), kNone);
+  mesh_.run_for(2s);
+  client_.send_channel_data(ByteVector(50, 23));
+  mesh_.run_for(100ms);
+  end_stream();
+  EXPECT_EQ(peer_.client->get_status_reason(), StatusReason::kPeerSilent);
 }
 
 TEST_F(TurnStreamEndTest, CompletesAHangUpThatAReleaseHasBegun) {
@@ -357,168 +351,6 @@ TEST_F(TurnIdleClientTest, IsReportedSoonerIfItHasSentConsentChecks) {
   first_.send_channel_data(encode_stun({.username = "second:first"}));
   mesh_.run_for(7s);
   EXPECT_EQ(take_status_changes().at(0).reason, StatusReason::kNoRelay);
-}
-
-// A participant with libwebrtc has allocations at relays 1 and 3. Its peer is at relay 2.
-class TurnFailoverTest : public testing::Test {
- protected:
-  void SetUp() override {
-    for (TurnTestClient* client : {&primary_, &standby_, &peer_}) ASSERT_EQ(client->allocate_address(), kNone);
-    for (TurnTestClient* client : {&primary_, &standby_}) {
-      client->bind_channel(peer_.relayed_address);
-      client->send_channel_data(make_check("peer:own", client->relay));
-    }
-    peer_.bind_channel(primary_.relayed_address);
-    peer_.send_channel_data(peer_check_);
-    send_media(mesh_, {&primary_, &peer_}, 3s);
-  }
-
-  // LIFETIME is renamed to GOOG-NETWORK-INFO, which has its size.
-  static ByteVector make_check(const std::string& username, uint8_t transaction, uint32_t cost = 0) {
-    ByteVector check = encode_stun({.transaction_id = {transaction}, .username = username, .lifetime_s = cost});
-    check[kStunHeaderSize] = 0xc0;
-    check[kStunHeaderSize + 1] = 0x57;
-    return check;
-  }
-
-  bool has_arrived(const TurnTestClient& receiver, const ByteVector& payload) {
-    mesh_.run_for(40ms);
-    return std::ranges::count(receiver.deliveries, payload, &TurnTestClient::Delivery::payload) > 0;
-  }
-
-  bool is_check_answered(const TurnTestClient& client, const SocketAddress& peer_address) {
-    const ByteVector check = make_check("peer:own", ++transaction_);
-    const ByteVector response = encode_stun(decode_stun(check).value().make_response());
-    client.send_indication(peer_address, check);
-    if (!has_arrived(peer_, check)) return false;
-    peer_.send_channel_data(response);
-    return has_arrived(client, response);
-  }
-
-  void expect_takeover() {
-    ASSERT_FALSE(standby_.deliveries.empty());
-    const TurnTestClient::Delivery offer = standby_.deliveries[0];
-    EXPECT_EQ(offer.payload, peer_check_);
-    EXPECT_NE(offer.peer, peer_.relayed_address);
-    EXPECT_TRUE(is_check_answered(standby_, offer.peer));
-  }
-
-  TurnMesh mesh_{"abab"};
-  const TurnCredential credential_ = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1, 3}, {2}));
-  TurnTestClient& primary_ = mesh_.add_client(1, credential_);
-  TurnTestClient& standby_ = mesh_.add_client(3, credential_);
-  TurnTestClient& peer_ = mesh_.add_client(2, TurnMesh::make_credential(mesh_.issue_ticket(5, 1, {2}, {1, 3})));
-  const ByteVector peer_check_ = make_check("own:peer", 2);
-  uint8_t transaction_ = 10;
-};
-
-TEST_F(TurnFailoverTest, StandbyOnlyKeepsItsPairAliveWhileThePrimaryServes) {
-  EXPECT_TRUE(is_check_answered(primary_, peer_.relayed_address));
-  EXPECT_FALSE(is_check_answered(standby_, peer_.relayed_address));
-  send_media(mesh_, {&primary_, &peer_}, 10s);
-  ASSERT_EQ(standby_.deliveries.size(), 1);
-  EXPECT_EQ(decode_stun(standby_.deliveries[0].payload).value().message_class, StunClass::kIndication);
-}
-
-TEST_F(TurnFailoverTest, OnlyThePairWithThePeersStreamCandidateIsAnswered) {
-  const SocketAddress stream_address{peer_.relayed_address.ip, static_cast<uint16_t>(peer_.relayed_address.port + 256)};
-  ASSERT_EQ(primary_.create_permission(stream_address), kNone);
-  EXPECT_FALSE(is_check_answered(primary_, peer_.relayed_address));
-  EXPECT_TRUE(is_check_answered(primary_, stream_address));
-}
-
-TEST_F(TurnFailoverTest, CutTrunkMovesNoClient) {
-  mesh_.link_filter = [&](const auto& datagram) {
-    return std::minmax(datagram.source, datagram.destination) !=
-           std::minmax(mesh_.get_address(1), mesh_.get_address(2));
-  };
-  send_media(mesh_, {&primary_, &peer_}, 3s);
-  EXPECT_GE(count_packets({&primary_}), 298);
-  EXPECT_TRUE(standby_.deliveries.empty());
-}
-
-TEST_F(TurnFailoverTest, StandbyTakesOverFromACrashedPrimary) {
-  mesh_.pause_relay(1, 1h);
-  send_media(mesh_, {&peer_}, 400ms);
-  expect_takeover();
-  send_media(mesh_, {&standby_, &peer_}, 1s);
-  EXPECT_GE(count_packets({&primary_, &standby_}), 150 + 55);
-  EXPECT_EQ(mesh_.get_relay(3).get_status().primary_caller_count, 1);
-}
-
-TEST_F(TurnFailoverTest, StandbyTakesOverAClientThatHasSentItNoCheck) {
-  ASSERT_EQ(standby_.refresh_allocation(0), kNone);
-  ASSERT_EQ(standby_.allocate_address(), kNone);
-  standby_.bind_channel(peer_.relayed_address);
-  send_media(mesh_, {&primary_, &peer_}, 2s);
-  mesh_.pause_relay(1, 1h);
-  send_media(mesh_, {&peer_}, 400ms);
-  expect_takeover();
-}
-
-TEST_F(TurnFailoverTest, TakeoverEndsOnTheCheapestNetwork) {
-  TurnTestClient& cellular = mesh_.add_client(3, credential_);
-  ASSERT_EQ(cellular.allocate_address(), kNone);
-  cellular.bind_channel(peer_.relayed_address);
-  mesh_.pause_relay(1, 1h);
-  send_media(mesh_, {&peer_}, 400ms);
-  cellular.send_indication(cellular.deliveries.at(0).peer, make_check("peer:own", 9, 900));
-  expect_takeover();
-}
-
-TEST_F(TurnFailoverTest, CheckThatFirstMeetsTheFailureStartsATakeoverToo) {
-  mesh_.pause_relay(1, 1h);
-  for (int step = 0; step < 500; ++step) {
-    standby_.send_channel_data(make_check("peer:own", 9));
-    mesh_.run_for(1ms);
-  }
-  ASSERT_FALSE(standby_.deliveries.empty());
-  EXPECT_EQ(standby_.deliveries[0].payload, peer_check_);
-}
-
-TEST_F(TurnFailoverTest, StalledPrimaryDeliversNothingThatItsStandbyHas) {
-  mesh_.pause_relay(1, 340ms);
-  send_media(mesh_, {&primary_, &peer_}, 2s);
-  EXPECT_GE(count_packets({&primary_, &standby_}), 150 + 80);
-}
-
-TEST_F(TurnFailoverTest, DrainHandsTheClientOverWithoutLossAndThenEnds) {
-  mesh_.get_relay(1).begin_drain();
-  send_media(mesh_, {&primary_, &peer_}, 200ms);
-  expect_takeover();
-  send_media(mesh_, {&standby_, &peer_}, 4s);
-  EXPECT_EQ(count_packets({&primary_, &standby_}), 360);
-  EXPECT_EQ(count_packets({&peer_}), 360);
-  EXPECT_TRUE(mesh_.get_relay(1).is_drained());
-}
-
-TEST_F(TurnFailoverTest, PolicyMovesTheClientOnlyToARelayThatItDoesNotDrain) {
-  const auto drain_relays = [&](const PolicyTarget& target) {
-    for (RelayId relay = 1; relay <= 4; ++relay)
-      mesh_.get_relay(relay).apply_control_update({.policy = TrafficPolicy{{{target, true}}}});
-    send_media(mesh_, {&primary_, &peer_}, 2s);
-  };
-  drain_relays({PolicyScope::kRegion, "a"});
-  EXPECT_TRUE(standby_.deliveries.empty());
-  drain_relays({PolicyScope::kRelay, "relay-1"});
-  expect_takeover();
-}
-
-TEST_F(TurnFailoverTest, StandbyServesAClientThatIsCutOffFromItsPrimary) {
-  send_media(mesh_, {&peer_}, 4s);
-  is_check_answered(standby_, peer_.relayed_address);
-  send_media(mesh_, {&peer_}, 1s);
-  EXPECT_TRUE(is_check_answered(standby_, peer_.relayed_address));
-}
-
-TEST_F(TurnFailoverTest, SilentClientIsReportedAndThenRecordedAsLost) {
-  send_media(mesh_, {&peer_}, 7s);
-  EXPECT_EQ(mesh_.get_relay(1).build_load_report().status_changes.at(0).reason, StatusReason::kNoRelay);
-  send_media(mesh_, {&peer_}, 30s);
-  const std::vector<CallQuality> records = mesh_.get_relay(1).build_load_report().ended_calls;
-  ASSERT_EQ(records.size(), 1);
-  EXPECT_EQ(records[0].session.end, SessionEnd::kLost);
-  EXPECT_TRUE(is_check_answered(primary_, peer_.relayed_address));
 }
 
 TEST(VideoShaper, QueuesAKeyFrameButNotALastingExcess) {

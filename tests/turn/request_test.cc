@@ -207,6 +207,15 @@ TEST_F(TurnRequestTest, ChannelKeepsItsPermissionForItsOwnLifetime) {
   EXPECT_FALSE(is_delivered(first, second));
 }
 
+TEST_F(TurnRequestTest, ReleaseIsAcceptedWithANonceThatHasJustBecomeStale) {
+  TurnTestClient& client = add_client();
+  ASSERT_EQ(client.allocate_address(), kNone);
+  StunError error = kNone;
+  while ((error = client.refresh_allocation()) == kNone) mesh_.run_for(9min);
+  ASSERT_EQ(error, kStaleNonce);
+  EXPECT_EQ(client.refresh_allocation(0), kNone);
+}
+
 TEST_F(TurnRequestTest, DrainingRelayRefusesNewAllocations) {
   mesh_.get_relay(1).begin_drain();
   EXPECT_EQ(add_client().allocate_address(), kInsufficientCapacity);

@@ -1,0 +1,9 @@
+# K745: without UDP, Chromium needed 3 s to leave a dead relay
+
+A model-run test let the client reach its relays only over TLS. In 11 of 26 calls the failover took 2.6 to 3.9 s. A takeover needs the client's candidate at the standby to outrank the remote candidate of the selected pair.
+The relay had chosen the peer's newest stream candidate for that pair, which could be one over TCP or of the peer's primary.
+
+It now chooses the lowest: TLS before TCP, and the standby before the primary. TLS allocations take the upper half of the stream ports, which relays of 0.3.0 accept. On real processes, eight calls over TLS had gaps of 241 to 484 ms, and
+eight over TCP 241 to 482 ms. Test: `TurnFailoverTest.OnlyThePairWithThePeersLowestCandidateIsAnswered`.
+
+A TURN peer that has no candidate of as low a priority, such as one with only UDP, still leaves the client to libwebrtc's timeout.

@@ -1,0 +1,421 @@
+// How the two relays of a TURN client share it, on virtual time.
+#include "control/participant_quality.h"
+#include "turn/media_helpers.h"
+
+namespace wovenline {
+namespace {
+
+using enum StunError;
+
+// A participant with libwebrtc has allocations at relays 1 and 3. Its peer is at relay 2.
+class TurnFailoverTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (TurnTestClient* client : {&primary_, &standby_, &peer_}) ASSERT_EQ(client->allocate_address(), kNone);
+    for (TurnTestClient* client : {&primary_, &standby_}) {
+      client->bind_channel(peer_.relayed_address);
+      client->send_channel_data(make_check("peer:own", client->relay));
+    }
+    peer_.bind_channel(primary_.relayed_address);
+    peer_.send_channel_data(peer_check_);
+    send_media(mesh_, {&primary_, &peer_}, 3s);
+  }
+
+  // LIFETIME is renamed to GOOG-NETWORK-INFO, which has its size.
+  static ByteVector make_check(const std::string& username, uint8_t transaction, uint32_t cost = 0) {
+    ByteVector check = encode_stun({.transaction_id = {transaction}, .username = username, .lifetime_s = cost});
+    check[kStunHeaderSize] = 0xc0;
+    check[kStunHeaderSize + 1] = 0x57;
+    return check;
+  }
+
+  bool has_arrived(const TurnTestClient& receiver, const ByteVector& payload) {
+    mesh_.run_for(40ms);
+    return std::ranges::count(receiver.deliveries, payload, &TurnTestClient::Delivery::payload) > 0;
+  }
+
+  bool is_check_answered(const TurnTestClient& client, const SocketAddress& peer_address,
+                         const std::string& username = "peer:own") {
+    const ByteVector check = make_check(username, ++transaction_);
+    const ByteVector response = encode_stun(decode_stun(check).value().make_response());
+    client.send_indication(peer_address, check);
+    if (!has_arrived(peer_, check)) return false;
+    peer_.send_channel_data(response);
+    return has_arrived(client, response);
+  }
+
+  void expect_takeover() {
+    ASSERT_FALSE(standby_.deliveries.empty());
+    const TurnTestClient::Delivery offer = standby_.deliveries[0];
+    EXPECT_EQ(offer.payload, peer_check_);
+    EXPECT_NE(offer.peer, peer_.relayed_address);
+    EXPECT_TRUE(is_check_answered(standby_, offer.peer));
+  }
+
+  void cut_off_relay(RelayId relay) {
+    mesh_.link_filter = [address = mesh_.get_address(relay)](const auto& datagram) {
+      return datagram.source != address && datagram.destination != address;
+    };
+  }
+
+  // The peer's candidate of the relay at relay_index, over TCP or TLS.
+  SocketAddress get_stream_address(int relay_index, bool uses_tls, int index = 0) const {
+    const int offset = 256 + 128 * relay_index + (uses_tls ? 64 : 0) + 2 * index;
+    return {peer_.relayed_address.ip, static_cast<uint16_t>(peer_.relayed_address.port + offset)};
+  }
+
+  // Returns the address from which client gets the peer's next audio, or nullopt if it gets none.
+  std::optional<SocketAddress> find_media_source(TurnTestClient& client) {
+    client.deliveries.clear();
+    send_media(mesh_, {&peer_}, 60ms);
+    return client.deliveries.empty() ? std::nullopt : std::optional(client.deliveries.back().peer);
+  }
+
+  // The client gathers a further allocation from the same IP address.
+  TurnTestClient& add_allocation(RelayId relay, const TurnTestClient& predecessor, const TurnCredential& credential) {
+    TurnTestClient& client = mesh_.add_client(relay, credential);
+    client.address = {predecessor.address.ip, ++client_port_};
+    EXPECT_EQ(client.allocate_address(), kNone);
+    return client;
+  }
+
+  std::vector<CallQuality> take_sessions(RelayId relay) {
+    std::vector<CallQuality> records = mesh_.get_relay(relay).build_load_report().ended_calls;
+    std::erase_if(records, [](const CallQuality& record) { return !record.has_session(); });
+    return records;
+  }
+
+  bool has_reported_degradation(RelayId relay) {
+    return std::ranges::any_of(mesh_.get_relay(relay).build_load_report().status_changes,
+                               [](const auto& change) { return change.reason != StatusReason::kNone; });
+  }
+
+  uint16_t client_port_ = 6000;
+  TurnMesh mesh_{"abab"};
+  const TurnCredential credential_ = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1, 3}, {2}));
+  TurnTestClient& primary_ = mesh_.add_client(1, credential_);
+  TurnTestClient& standby_ = mesh_.add_client(3, credential_);
+  TurnTestClient& peer_ = mesh_.add_client(2, TurnMesh::make_credential(mesh_.issue_ticket(5, 1, {2}, {1, 3})));
+  const ByteVector peer_check_ = make_check("own:peer", 2);
+  uint8_t transaction_ = 10;
+};
+
+TEST_F(TurnFailoverTest, StandbyOnlyKeepsItsPairAliveWhileThePrimaryServes) {
+  EXPECT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  EXPECT_FALSE(is_check_answered(standby_, peer_.relayed_address));
+  send_media(mesh_, {&primary_, &peer_}, 10s);
+  ASSERT_EQ(standby_.deliveries.size(), 1);
+  EXPECT_EQ(decode_stun(standby_.deliveries[0].payload).value().message_class, StunClass::kIndication);
+}
+
+TEST_F(TurnFailoverTest, OnlyThePairWithThePeersStreamCandidateIsAnswered) {
+  const SocketAddress stream_address{peer_.relayed_address.ip, static_cast<uint16_t>(peer_.relayed_address.port + 256)};
+  ASSERT_EQ(primary_.create_permission(stream_address), kNone);
+  EXPECT_FALSE(is_check_answered(primary_, peer_.relayed_address));
+  EXPECT_TRUE(is_check_answered(primary_, stream_address));
+}
+
+TEST_F(TurnFailoverTest, CutTrunkMovesNoClient) {
+  mesh_.link_filter = [&](const auto& datagram) {
+    return std::minmax(datagram.source, datagram.destination) !=
+           std::minmax(mesh_.get_address(1), mesh_.get_address(2));
+  };
+  send_media(mesh_, {&primary_, &peer_}, 3s);
+  EXPECT_GE(count_packets({&primary_}), 298);
+  EXPECT_TRUE(standby_.deliveries.empty());
+}
+
+TEST_F(TurnFailoverTest, StandbyTakesOverFromACrashedPrimary) {
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 400ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 1s);
+  EXPECT_GE(count_packets({&primary_, &standby_}), 150 + 55);
+  EXPECT_EQ(mesh_.get_relay(3).get_status().primary_caller_count, 1);
+}
+
+TEST_F(TurnFailoverTest, StandbyTakesOverAClientThatHasSentItNoCheck) {
+  ASSERT_EQ(standby_.refresh_allocation(0), kNone);
+  ASSERT_EQ(standby_.allocate_address(), kNone);
+  standby_.bind_channel(peer_.relayed_address);
+  send_media(mesh_, {&primary_, &peer_}, 2s);
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 400ms);
+  expect_takeover();
+}
+
+TEST_F(TurnFailoverTest, TakeoverEndsOnTheCheapestNetwork) {
+  TurnTestClient& cellular = mesh_.add_client(3, credential_);
+  ASSERT_EQ(cellular.allocate_address(), kNone);
+  cellular.bind_channel(peer_.relayed_address);
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 400ms);
+  cellular.send_indication(cellular.deliveries.at(0).peer, make_check("peer:own", 9, 900));
+  expect_takeover();
+}
+
+TEST_F(TurnFailoverTest, CheckThatFirstMeetsTheFailureStartsATakeoverToo) {
+  mesh_.pause_relay(1, 1h);
+  for (int step = 0; step < 500; ++step) {
+    standby_.send_channel_data(make_check("peer:own", 9));
+    mesh_.run_for(1ms);
+  }
+  ASSERT_FALSE(standby_.deliveries.empty());
+  EXPECT_EQ(standby_.deliveries[0].payload, peer_check_);
+}
+
+TEST_F(TurnFailoverTest, StalledPrimaryDeliversNothingThatItsStandbyHas) {
+  mesh_.pause_relay(1, 340ms);
+  send_media(mesh_, {&primary_, &peer_}, 2s);
+  EXPECT_GE(count_packets({&primary_, &standby_}), 150 + 80);
+}
+
+TEST_F(TurnFailoverTest, DrainHandsTheClientOverWithoutLossAndThenEnds) {
+  mesh_.get_relay(1).begin_drain();
+  send_media(mesh_, {&primary_, &peer_}, 200ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 4s);
+  EXPECT_EQ(count_packets({&primary_, &standby_}), 360);
+  EXPECT_EQ(count_packets({&peer_}), 360);
+  EXPECT_TRUE(mesh_.get_relay(1).is_drained());
+}
+
+TEST_F(TurnFailoverTest, PolicyMovesTheClientOnlyToARelayThatItDoesNotDrain) {
+  const auto drain_relays = [&](const PolicyTarget& target) {
+    for (RelayId relay = 1; relay <= 4; ++relay)
+      mesh_.get_relay(relay).apply_control_update({.policy = TrafficPolicy{{{target, true}}}});
+    send_media(mesh_, {&primary_, &peer_}, 2s);
+  };
+  drain_relays({PolicyScope::kRegion, "a"});
+  EXPECT_TRUE(standby_.deliveries.empty());
+  drain_relays({PolicyScope::kRelay, "relay-1"});
+  expect_takeover();
+}
+
+TEST_F(TurnFailoverTest, StandbyServesAClientThatIsCutOffFromItsPrimary) {
+  send_media(mesh_, {&peer_}, 4s);
+  is_check_answered(standby_, peer_.relayed_address);
+  send_media(mesh_, {&peer_}, 1s);
+  EXPECT_TRUE(is_check_answered(standby_, peer_.relayed_address));
+}
+
+TEST_F(TurnFailoverTest, SilentClientIsReportedAndThenRecordedAsLost) {
+  send_media(mesh_, {&peer_}, 7s);
+  EXPECT_EQ(mesh_.get_relay(1).build_load_report().status_changes.at(0).reason, StatusReason::kNoRelay);
+  send_media(mesh_, {&peer_}, 30s);
+  const std::vector<CallQuality> records = mesh_.get_relay(1).build_load_report().ended_calls;
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].session.end, SessionEnd::kLost);
+  EXPECT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+}
+
+TEST_F(TurnFailoverTest, OnlyThePairWithThePeersLowestCandidateIsAnswered) {
+  for (const auto& [relay_index, uses_tls] : {std::pair(1, false), {1, true}, {0, true}, {0, false}})
+    ASSERT_EQ(primary_.create_permission(get_stream_address(relay_index, uses_tls)), kNone);
+  EXPECT_FALSE(is_check_answered(primary_, get_stream_address(0, false)));
+  EXPECT_TRUE(is_check_answered(primary_, get_stream_address(1, true)));
+}
+
+TEST_F(TurnFailoverTest, ClientReturnsToThePairOfLowPriorityAfterATakeover) {
+  const SocketAddress low_address = get_stream_address(1, false);
+  ASSERT_EQ(standby_.create_permission(low_address), kNone);
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 400ms);
+  expect_takeover();
+  const SocketAddress offered_address = standby_.deliveries.at(0).peer;
+  send_media(mesh_, {&standby_, &peer_}, 1s);
+  const ByteVector check = make_check("own:peer", 3);
+  peer_.send_channel_data(check);
+  ASSERT_TRUE(has_arrived(standby_, check));
+  ASSERT_EQ(standby_.deliveries.back().peer, low_address);
+  EXPECT_EQ(find_media_source(standby_), offered_address);
+
+  standby_.send_indication(low_address, encode_stun(decode_stun(check).value().make_response()));
+  EXPECT_EQ(find_media_source(standby_), low_address);
+  EXPECT_FALSE(is_check_answered(standby_, offered_address));
+  EXPECT_TRUE(is_check_answered(standby_, low_address));
+}
+
+TEST_F(TurnFailoverTest, IceRestartOfBothAgentsSilencesTheOldPair) {
+  ASSERT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  TurnTestClient& successor = add_allocation(1, primary_, credential_);
+  ASSERT_EQ(successor.create_permission(peer_.relayed_address), kNone);
+  EXPECT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+
+  const SocketAddress new_address = get_stream_address(0, false, 1);
+  ASSERT_EQ(successor.create_permission(new_address), kNone);
+  EXPECT_EQ(find_media_source(successor), new_address);
+  EXPECT_FALSE(is_check_answered(primary_, peer_.relayed_address));
+  peer_.send_channel_data(make_check("own2:peer2", 3));
+  EXPECT_TRUE(is_check_answered(successor, new_address, "peer2:own2"));
+  send_media(mesh_, {&primary_, &peer_}, 10s);
+  EXPECT_EQ(find_media_source(successor), new_address);
+}
+
+TEST_F(TurnFailoverTest, PeersCheckShowsAnIceRestartAndOneThatFailsIsUndone) {
+  ASSERT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  TurnTestClient& successor = add_allocation(1, primary_, credential_);
+  ASSERT_EQ(successor.create_permission(peer_.relayed_address), kNone);
+  const ByteVector check = make_check("own2:peer2", 3);
+  peer_.send_channel_data(check);
+  EXPECT_TRUE(has_arrived(successor, check));
+  EXPECT_FALSE(find_media_source(primary_));
+  send_media(mesh_, {&primary_, &peer_}, 8s);
+  EXPECT_TRUE(find_media_source(primary_));
+  EXPECT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+}
+
+TEST_F(TurnFailoverTest, StandbyKeepsOnlyTheNewestAllocationAliveAndTakesOverOnIt) {
+  TurnTestClient& successor = add_allocation(3, standby_, credential_);
+  ASSERT_EQ(successor.create_permission(peer_.relayed_address), kNone);
+  send_media(mesh_, {&primary_, &peer_}, 10s);
+  EXPECT_TRUE(standby_.deliveries.empty());
+  EXPECT_EQ(successor.deliveries.size(), 1);
+  ASSERT_EQ(standby_.refresh_allocation(0), kNone);
+  send_media(mesh_, {&primary_, &peer_}, 2s);
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 400ms);
+  EXPECT_TRUE(has_arrived(successor, peer_check_));
+}
+
+TEST_F(TurnFailoverTest, LaterCredentialReplacesTheSibling) {
+  const TurnCredential credential = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1, 4}, {2}));
+  add_allocation(1, primary_, credential);
+  TurnTestClient& new_standby = add_allocation(4, standby_, credential);
+  ASSERT_EQ(new_standby.bind_channel(peer_.relayed_address), kNone);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_FALSE(is_check_answered(new_standby, peer_.relayed_address));
+    send_media(mesh_, {&primary_, &peer_}, 1s);
+  }
+}
+
+TEST_F(TurnFailoverTest, RestartedPrimaryLeavesTheClientWithItsStandbyAndRecordsNoSession) {
+  mesh_.get_relay(1).begin_drain();
+  send_media(mesh_, {&primary_, &peer_}, 200ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 3s);
+  mesh_.restart_relay(1, mesh_.get_address(1));
+  send_media(mesh_, {&standby_, &peer_}, 5s);
+  TurnTestClient& successor = add_allocation(1, primary_, credential_);
+  ASSERT_EQ(successor.bind_channel(peer_.relayed_address), kNone);
+  EXPECT_FALSE(is_check_answered(successor, peer_.relayed_address));
+  send_media(mesh_, {&standby_, &peer_}, 3s);
+  EXPECT_TRUE(take_sessions(1).empty());
+}
+
+TEST_F(TurnFailoverTest, DrainIsRecordedAsAMoveAndDegradesNobody) {
+  mesh_.get_relay(1).begin_drain();
+  send_media(mesh_, {&primary_, &peer_}, 200ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 4s);
+  for (const RelayId relay : {2, 3}) EXPECT_FALSE(has_reported_degradation(relay)) << relay;
+  ASSERT_EQ(standby_.refresh_allocation(0), kNone);
+  mesh_.run_for(100ms);
+  const CallQuality first = take_sessions(1).at(0);
+  const CallQuality second = take_sessions(3).at(0);
+  EXPECT_EQ(first.session.end, SessionEnd::kMoved);
+  ParticipantQuality quality;
+  EXPECT_FALSE(quality.add_record(first));
+  EXPECT_TRUE(quality.add_record(second));
+  EXPECT_EQ(quality.count_sessions(), 2);
+  const ReceptionCounts total = quality.get_total().value();
+  EXPECT_TRUE(total.is_final);
+  EXPECT_EQ(total.failover_count, 1);
+  EXPECT_EQ(total.expected_packets, total.on_time_packets);
+  EXPECT_LT(total.longest_audio_gap_ms, 200);
+}
+
+TEST_F(TurnFailoverTest, PausedPrimaryReportsOnlyTheOutageBeforeTheTakeover) {
+  mesh_.pause_relay(1, 5s);
+  send_media(mesh_, {&peer_}, 400ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 15s);
+  const LoadReport report = mesh_.get_relay(1).build_load_report();
+  EXPECT_TRUE(report.status_changes.empty());
+  const CallQuality& record = report.ended_calls.at(0);
+  EXPECT_EQ(record.session.end, SessionEnd::kMoved);
+  EXPECT_THAT(record.counts.longest_audio_gap_ms, testing::AllOf(testing::Ge(100), testing::Le(400)));
+  EXPECT_THAT(record.counts.expected_packets[0] - record.counts.on_time_packets[0],
+              testing::AllOf(testing::Ge(5), testing::Le(20)));
+  EXPECT_EQ(record.counts.bad_window_count, 0);
+}
+
+TEST_F(TurnFailoverTest, IsolatedStandbyDoesNotTakeOver) {
+  cut_off_relay(3);
+  send_media(mesh_, {&primary_, &peer_}, 6s);
+  mesh_.link_filter = [](const auto&) { return true; };
+  send_media(mesh_, {&primary_, &peer_}, 10s);
+  const LoadReport report = mesh_.get_relay(3).build_load_report();
+  EXPECT_TRUE(report.status_changes.empty());
+  EXPECT_TRUE(report.ended_calls.empty());
+  EXPECT_FALSE(has_arrived(standby_, peer_check_));
+}
+
+TEST_F(TurnFailoverTest, OnlyTheServingRelayListsTheClient) {
+  const auto count_listings = [&](RelayId relay) {
+    return std::ranges::count_if(mesh_.get_relay(relay).build_load_report().active_calls,
+                                 [](const ActiveCall& call) { return call.turn_instance_id != 0; });
+  };
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(count_listings(1), 1);
+    EXPECT_EQ(count_listings(3), 0);
+    send_media(mesh_, {&primary_, &peer_}, kTurnCallerListInterval);
+  }
+}
+
+TEST(TurnFailover, StandbyKeepsForwardingForAClientThatIsNotSteered) {
+  TurnMesh mesh("abab");
+  const TurnCredential credential = TurnMesh::make_credential(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  TurnTestClient& primary = mesh.add_client(1, credential);
+  TurnTestClient& standby = mesh.add_client(3, credential);
+  TurnTestClient& peer = mesh.add_client(2, TurnMesh::make_credential(mesh.issue_ticket(5, 1, {2}, {1, 3})));
+  for (TurnTestClient* client : {&primary, &standby, &peer}) ASSERT_EQ(client->allocate_address(), kNone);
+  for (TurnTestClient* client : {&primary, &standby}) client->bind_channel(peer.relayed_address);
+  peer.bind_channel(primary.relayed_address);
+  primary.send_channel_data(encode_stun({.username = "peer:own"}));
+  peer.send_channel_data(encode_stun({.username = "own:peer"}));
+  send_media(mesh, {&primary, &peer}, 3s);
+  mesh.pause_relay(1, 1s);
+  send_media(mesh, {&primary, &peer}, 4s);
+  EXPECT_GE(count_packets({&primary}), 300);
+  EXPECT_TRUE(standby.deliveries.empty());
+  EXPECT_TRUE(mesh.get_relay(3).build_load_report().ended_calls.empty());
+}
+
+// A client has allocated at both relays, and has sent nothing to its peer, an SDK.
+class TurnRingingTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    mesh_.run_for(1s);
+    for (TurnTestClient* client : {&standby_, &primary_}) ASSERT_EQ(client->allocate_address(), kNone);
+  }
+
+  void release_allocation(TurnTestClient& client) {
+    ASSERT_EQ(client.refresh_allocation(0), kNone);
+    mesh_.run_for(2s);
+  }
+
+  TurnMesh mesh_{"abab"};
+  const MemoryMesh::Caller& peer_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, {2}, {1, 3}));
+  const TurnCredential credential_ = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1, 3}, {2}), false);
+  TurnTestClient& primary_ = mesh_.add_client(1, credential_);
+  TurnTestClient& standby_ = mesh_.add_client(3, credential_);
+};
+
+TEST_F(TurnRingingTest, OnlyTheReleaseAtBothRelaysIsAHangUp) {
+  release_allocation(primary_);
+  EXPECT_NE(peer_.client->get_status_reason(), StatusReason::kCallEnded);
+  EXPECT_TRUE(mesh_.get_relay(1).build_load_report().ended_calls.empty());
+  EXPECT_EQ(mesh_.get_relay(3).get_status().primary_caller_count, 1);
+  release_allocation(standby_);
+  EXPECT_EQ(peer_.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+TEST_F(TurnRingingTest, SimultaneousReleasesAreAHangUp) {
+  ASSERT_EQ(standby_.refresh_allocation(0), kNone);
+  release_allocation(primary_);
+  EXPECT_EQ(peer_.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+}  // namespace
+}  // namespace wovenline
