@@ -92,7 +92,7 @@ class LinkSender {
     last_activity_time_ = now;
   }
   void detect_local_stall(Instant now);
-  bool admit_media(Instant now, size_t size, Priority priority, bool is_duplicate);
+  bool admit_media(Instant now, size_t size, Priority priority, bool is_duplicate_audio);
   bool enqueue_message(Instant now, Bytes header, Bytes body, const MessageOptions& options);
   void schedule_flush(Instant now, const MessageOptions& options);
   void request_flush(Instant now);

@@ -51,6 +51,8 @@ struct MessageOptions {
   bool is_frame_part = false;
   // The message has the priority of audio, but no jitter buffer waits for it.
   bool is_report = false;
+
+  bool is_duplicate_audio() const { return is_duplicate && !is_report; }
 };
 
 using MessageVisitor = std::function<void(Bytes, const MessageOptions&)>;

@@ -27,6 +27,7 @@ struct StoredMessage {
   bool is_report = false;
   bool is_handed_over = false;
 
+  bool is_duplicate_audio() const { return is_duplicate && !is_report; }
   Bytes get_bytes() const { return {reinterpret_cast<const uint8_t*>(this + 1), size}; }
 };
 

@@ -14,8 +14,5 @@ constexpr TrafficClass get_traffic_class(std::optional<Priority> priority) {
   return priority ? static_cast<TrafficClass>(to_index(get_priority_layer(*priority)) + 1) : TrafficClass::kControl;
 }
 constexpr bool is_video(TrafficClass traffic_class) { return traffic_class >= TrafficClass::kVideo0; }
-constexpr bool is_duplicate_audio(Priority priority) {
-  return priority >= kOriginalAudioLimit && priority < kAllAudioLimit;
-}
 
 }  // namespace wovenline

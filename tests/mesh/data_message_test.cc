@@ -149,5 +149,28 @@ TEST_F(DataMessageTest, PartOfAnAbandonedMessageIsNotJoinedWithTheNextOne) {
   expect_all_delivered();
 }
 
+TEST(CongestedMessageTest, MessagesCrossATrunkThatCarriesVideoAndRefusesDuplicates) {
+  MemoryMesh mesh({{}, {}});
+  std::vector<std::pair<MemoryMesh::Caller*, MemoryMesh::Caller*>> calls;
+  for (CallId call_id = 1; call_id <= 8; ++call_id) {
+    calls.emplace_back(&mesh.add_caller(mesh.issue_ticket(call_id, 0, {1}, {2}), {.accepts_messages = true}),
+                       &mesh.add_caller(mesh.issue_ticket(call_id, 1, {2}, {1}), {.accepts_messages = true}));
+    calls.back().first->payload_sizes = {120, 250, 900};
+  }
+  Instant idle_time;
+  // 2 Mbit/s, of which audio takes a quarter.
+  mesh.filter = [&](MemoryMesh::Datagram& datagram) {
+    return datagram.source != mesh.get_address(1) || datagram.destination != mesh.get_address(2) ||
+           mesh.pass_bottleneck(datagram, 4us, idle_time);
+  };
+  mesh.run_for(10s);
+  for (int round = 0; round < 10; ++round) {
+    for (const auto& [sender, receiver] : calls)
+      ASSERT_TRUE(sender->client->send_message(mesh.get_time(), ByteVector(40)));
+    EXPECT_GT(mesh.measure_delivery(*calls[0].first, *calls[0].second, 600ms)[1], 0.5);
+    for (const auto& [sender, receiver] : calls) ASSERT_TRUE(receiver->client->pop_message()) << round;
+  }
+}
+
 }  // namespace
 }  // namespace wovenline

@@ -113,5 +113,34 @@ TEST_F(TwoNetworksTest, CallWithoutANetworkResumesWhenOneIsAdded) {
   EXPECT_EQ(count_lost_packets(Layer::kAudio, 2s), 0);
 }
 
+TEST_F(TwoNetworksTest, SilentPeerDoesNotWakeTheMeteredNetwork) {
+  peer_.client.reset();
+  metered_times_.clear();
+  mesh_.run_for(40s);
+  std::set<int64_t> active_seconds;
+  for (const Instant time : metered_times_) active_seconds.insert(time.time_since_epoch() / 1s);
+  EXPECT_LE(active_seconds.size(), 4);
+}
+
+// The search on the dead network dials each relay in two IP families over two transports.
+TEST(AddedNetworkTest, IsDialledAtOnceAfterASearchHasFilledTheSetOfPaths) {
+  for (const Duration outage : {2s, 5s, 12s}) {
+    std::vector<RelayConfig> configs(10);
+    for (size_t index = 0; index < configs.size(); ++index)
+      configs[index].self.addresses = {{IpAddress{{0x20, 0x01, 0x0d, 0xb8}}, static_cast<uint16_t>(index + 1)}};
+    MemoryMesh mesh(configs);
+    MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 2, 3}, {4}), {.has_tls = true});
+    MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {4}, {1, 2, 3}));
+    mesh.run_for(3s);
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+      return datagram.source != caller.address && datagram.destination != caller.address;
+    };
+    mesh.run_for(outage);
+    caller.client->set_network(1, {});
+    mesh.run_for(700ms);
+    EXPECT_EQ(mesh.measure_delivery(caller, peer, 1s)[0], 1) << to_seconds(outage);
+  }
+}
+
 }  // namespace
 }  // namespace wovenline

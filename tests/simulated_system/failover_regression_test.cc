@@ -153,5 +153,53 @@ calls = [{{ name = "main", count = 1, from = "a", to = "b", video_kbit_s = [300]
   }
 }
 
+// Audio takes 30 to 70% of the link between the regions, which therefore refuses duplicates.
+class FullTrunkTest : public testing::TestWithParam<double> {
+ protected:
+  // Returns the report of the audio, and checks that no caller's link crosses the bottleneck at the end.
+  static Json simulate_events(std::string_view events, uint64_t seed, uint32_t expected_first_relay_caller_count) {
+    constexpr std::string_view kScenario = R"(duration_s = 36
+seed = {}
+regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
+links = [{{ between = ["a", "b"], delay_ms = 35, capacity_mbit_s = {} }}]
+events = [{}]
+[[calls]]
+name = "main"
+count = 20
+from = "a"
+to = "b"
+video_kbit_s = [300, 800]
+key_frames_on_demand = true
+)";
+    Simulation simulation(parse_scenario(fmt::format(kScenario, seed, GetParam(), events), "test.toml"), 1);
+    simulation.run_until(34s);
+    EXPECT_EQ(simulation.get_relay(0).get_relay()->get_status().primary_caller_count,
+              expected_first_relay_caller_count);
+    for (RelayIndex relay = 0; relay < 4; ++relay) {
+      for (const RouteUsage& usage : simulation.get_relay(relay).get_relay()->get_status().routes)
+        EXPECT_GT(usage.route.size(), 1) << relay;
+    }
+    return simulation.finish_run()["audio"];
+  }
+};
+
+TEST_P(FullTrunkTest, CallersLeaveARelayThatHasLostItsTrunks) {
+  for (const uint64_t seed : {1, 2}) {
+    const Json audio = simulate_events(R"({ at_s = 10, action = "cut_link", between = ["a-0", "a-1"] },
+{ at_s = 10, action = "cut_link", between = ["a-0", "b-0"] }, { at_s = 10, action = "cut_link", between = ["a-0", "b-1"] })",
+                                       seed, 0);
+    EXPECT_LT(audio["max_gap_ms"].get<double>(), 1000) << seed;
+  }
+}
+
+TEST_P(FullTrunkTest, DrainLosesNoAudioAndCallersReturn) {
+  for (const uint64_t seed : {1, 2}) {
+    const Json audio = simulate_events(R"({ at_s = 8, until_s = 14, action = "drain", target = "a-0" })", seed, 10);
+    EXPECT_GE(audio["min_flow_on_time_percent"].get<double>(), 99) << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(CapacityInMegabits, FullTrunkTest, testing::Values(2.0, 2.8, 4.6));
+
 }  // namespace
 }  // namespace wovenline

@@ -53,9 +53,7 @@ void AttachmentSet::update_connections(DialDemand demand) {
     RelayConnection& connection = *connections_[index];
     if (!is_obsolete(connection)) continue;
     if (&connection == selected_) selected_ = nullptr;
-    if (const AccessPath& path = connection.get_path(); path.port_index != 0)
-      context_.config.close_udp_port(path.carrier.network_id, path.port_index);
-    connections_.erase(connections_.begin() + static_cast<ptrdiff_t>(index));
+    dialler_.remove_connection(index);
   }
   std::erase_if(networks_, [this](const LocalNetwork& network) {
     if (context_.now >= network.close_time) context_.config.close_network(network.id);
@@ -146,9 +144,12 @@ PathRole AttachmentSet::choose_idle_role(const RelayConnection& connection) cons
       selected.is_valid() || (!selected.has_link() && selected_->get_outage_duration() < kDialTimeout);
   // The relay then sheds what this link would carry across the trunk's bottleneck.
   if (is_selected_up && crosses_bottleneck(path)) return PathRole::kBackground;
+  // While the selected network works, another would reach the same relays, and so end no silence and no drain.
+  if (path.cost.is_metered && !selected.cost.is_metered && is_selected_up &&
+      selected_->get_network().close_time == kNever)
+    return PathRole::kDormant;
   const bool is_recovering = dialler_.get_demand().is_recovering && !path.cost.is_metered;
   if (is_searching() || is_recovering || !is_selected_up || selected.cost.is_closing) return PathRole::kStandby;
-  if (path.cost.is_metered && !selected.cost.is_metered) return PathRole::kDormant;
   // A narrow link has no room for fast hellos and probes, and a minimal one none for heartbeats either.
   const LastMile& last_mile = connection.get_last_mile();
   if (selected.has_link() && (path.is_valid() ? last_mile.is_minimal() : last_mile.is_narrow()))

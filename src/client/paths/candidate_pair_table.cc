@@ -71,7 +71,7 @@ void CandidatePairTable::select_candidate(const Candidate& candidate) {
       .selected = candidate.get_pair(), .original = candidate.get_pair(), .replay_start_time = plan_.replay_start_time};
   selection_time_ = now_;
   if (candidate.is_valid()) outage_start_time_ = kNever;
-  promotion_time_ = impairment_start_time_ = kNever;
+  promotion_time_ = impairment_start_time_ = closing_start_time_ = kNever;
   replacement_ = {};
   fallback_pair_ = {};
   trial_.reset();
@@ -126,6 +126,12 @@ bool CandidatePairTable::is_likely_valid(const Candidate& candidate) const {
           candidate.path->get_round_trip_time() < kDeliveryDeadline && candidate.path->doubt_time == kNever);
 }
 
+bool CandidatePairTable::has_lost_route_behind_full_trunk() const {
+  const auto& [path, route] = selected_;
+  return conditions_.is_mesh_congested && !path->is_remote && !route->has_receipt &&
+         (conditions_.is_route_suspect || !path->has_route);
+}
+
 void CandidatePairTable::recover_route() {
   const TimedPair replacement = std::exchange(replacement_, {});
   if (selected_.route->validator.is_valid() && !conditions_.is_starved_of_cpu) return;
@@ -162,8 +168,8 @@ void CandidatePairTable::recover_route() {
     const auto& [path, route] = candidate;
     const bool is_promising = is_likely_valid(candidate);
     // Pairs without evidence take turns.
-    return std::tuple(!candidate.is_valid(), !has_audio(candidate), route == selected_.route, !is_promising,
-                      !candidate.is_valid() && !route->is_reverse_valid,
+    return std::tuple(!candidate.is_valid(), candidate.is_valid() && evades_shedding(candidate), !has_audio(candidate),
+                      route == selected_.route, !is_promising, !candidate.is_valid() && !route->is_reverse_valid,
                       path->is_overloaded || path->is_behind_full_link(), !is_promising && !path->has_route,
                       is_promising ? std::max(route->validator.get_retry_time(), now_) : route->audio_time,
                       route->validator.get_estimate().delay > kMaxSafeDelay, get_cost(candidate));
@@ -186,7 +192,14 @@ void CandidatePairTable::recover_route() {
   // A new selection has no receipt yet, and the callers of a dead relay would replay their audio to its sibling twice.
   const bool is_selection_untested = now_ - selection_time_ < kSlowPromotionDelay && !conditions_.is_route_suspect;
   if (is_selection_untested && (!is_replacement || (conditions_.is_narrow)) && !is_only_route) return;
-  if (is_only_route) {
+  // A full trunk refuses duplicates, so the pair that delivers gets the original.
+  const bool takes_original = is_replacement && has_lost_route_behind_full_trunk() && !best.path->is_remote;
+  // It also sheds the audio of a standby first, so a relay that has a route becomes the primary at once.
+  if (takes_original && !evades_shedding(best) && best.path->relay != selected_.path->relay) {
+    record_failure(selected_, best);
+    return select_candidate(best);
+  }
+  if (is_only_route || takes_original) {
     plan_.original = best.get_pair();
     plan_.duplicate.reset();
   } else {
@@ -212,6 +225,18 @@ void CandidatePairTable::recover_route() {
   select_candidate(best);
 }
 
+// A congested mesh narrows the scope of recovery, but cannot explain why only the selected relay has lost its route.
+const AccessPath* CandidatePairTable::find_sibling_to_probe() const {
+  const AccessPath& selected = *selected_.path;
+  const bool has_failed = conditions_.is_route_suspect || !selected.has_route || plan_.original != plan_.selected;
+  if (!conditions_.is_mesh_congested || !has_failed || !selected.is_valid()) return nullptr;
+  const auto* sibling = std::ranges::find_if(paths_, [&](const AccessPath* path) {
+    return path->relay != selected.relay && !path->is_remote && path->carrier == selected.carrier && path->is_valid() &&
+           !path->is_overloaded;
+  });
+  return sibling != paths_.end() ? *sibling : nullptr;
+}
+
 PairList CandidatePairTable::poll_probes(Instant now) {
   PairList probes;
   const auto poll_probe = [&](const CandidatePair& pair) {
@@ -224,6 +249,8 @@ PairList CandidatePairTable::poll_probes(Instant now) {
   if (plan_.duplicate) poll_probe(*plan_.duplicate);
   if (trial_) poll_probe(trial_->pair);
   poll_probe(replacement_.pair);
+  if (plan_.original == replacement_.pair && selected_.path->has_route) poll_probe(plan_.selected);
+  if (const AccessPath* sibling = find_sibling_to_probe()) poll_probe({sibling->id, plan_.selected.egress});
   const bool is_carried = !conditions_.is_interrupted && (is_selected_valid() || replacement_.pair.path_id != 0);
   if (conditions_.scope == RecoveryScope::kNone || is_carried) return probes;
 
@@ -236,13 +263,16 @@ PairList CandidatePairTable::poll_probes(Instant now) {
     const auto& [path, route] = candidate;
     const int shared_count = (path->id == plan_.selected.path_id) + (route->egress == plan_.selected.egress);
     return std::tuple(!route->is_reverse_valid || conditions_.scope != RecoveryScope::kFull,
-                      route->validator.get_probe_time(), !egresses_.contains(route->egress),
+                      route->validator.get_probe_time(), !egresses_.contains(route->egress), evades_shedding(candidate),
                       route->egress != path->relay, shared_count, get_cost(candidate));
   });
   for (const Candidate& candidate : candidates) {
     if (conditions_.scope == RecoveryScope::kReduced && !probes.empty()) break;
     const bool has_probe = std::ranges::count(probes, candidate.path->id, &CandidatePair::path_id) > 0;
-    if (!has_probe && !candidate.path->is_overloaded && !candidate.path->is_behind_full_link())
+    // Routes belong to the relay, so the unmetered network tests them as well.
+    const bool wakes_radio =
+        candidate.path->cost.is_metered && !selected_.path->cost.is_metered && selected_.path->is_valid();
+    if (!has_probe && !wakes_radio && !candidate.path->is_overloaded && !candidate.path->is_behind_full_link())
       poll_probe(candidate.get_pair());
   }
   return probes;
@@ -276,6 +306,19 @@ CandidatePairTable::CarrierRow& CandidatePairTable::find_or_add_carrier(const Ca
   CarrierRow& row = known != carriers_.end() ? *known : carriers_.emplace_back(CarrierRow{carrier});
   row.validator.advance_time(now_);
   return row;
+}
+
+bool CandidatePairTable::has_remote_egress(const Candidate& candidate) const {
+  const auto is_near = [this](RelayId relay) {
+    return std::ranges::any_of(paths_,
+                               [&](const AccessPath* path) { return path->relay == relay && !path->is_remote; });
+  };
+  return !conditions_.is_local && !egresses_.empty() && is_near(candidate.route->egress) && !is_near(egresses_.front());
+}
+
+bool CandidatePairTable::evades_shedding(const Candidate& candidate) const {
+  return conditions_.is_mesh_congested && !conditions_.is_route_narrow &&
+         (candidate.path->is_remote || has_remote_egress(candidate));
 }
 
 std::pair<PathCost, size_t> CandidatePairTable::get_cost(const Candidate& candidate) const {

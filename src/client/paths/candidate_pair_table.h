@@ -26,8 +26,9 @@ class CandidatePairTable {
   void record_receiver_report(Instant now, const ReceiptList& receipts) {
     routes_.record_receiver_report(now, receipts);
   }
-  void record_sent_audio(Instant now, RelayId ingress, RelayId egress, uint16_t sequence) {
-    routes_.find_or_add_row(ingress, egress).record_sent_audio(now, sequence);
+  void record_sent_audio(Instant now, RelayId ingress, RelayId egress, uint16_t sequence, bool is_duplicate = false) {
+    routes_.find_or_add_row(ingress, egress)
+        .record_sent_audio(now, sequence, is_duplicate && conditions_.is_mesh_congested);
   }
   // The pairs outside the plan that get a copy of the next report.
   PairList poll_probes(Instant now);
@@ -75,6 +76,10 @@ class CandidatePairTable {
   // Every pair but the selected one whose access path is valid.
   std::vector<Candidate> list_candidates();
   CarrierRow& find_or_add_carrier(const Carrier& carrier);
+  // Whether the egress is in this caller's region and the peer is not, so that the peer's link crosses between regions.
+  bool has_remote_egress(const Candidate& candidate) const;
+  // Whether a caller's link would cross a trunk's bottleneck, where its controller can neither pace nor shed it.
+  bool evades_shedding(const Candidate& candidate) const;
   std::pair<PathCost, size_t> get_cost(const Candidate& candidate) const;
   void follow_egresses(const AttachmentList& egresses);
   void select_candidate(const Candidate& candidate);
@@ -83,13 +88,19 @@ class CandidatePairTable {
   void record_failure(const Candidate& failed, const Candidate& other);
   void recover_link();
   bool is_likely_valid(const Candidate& candidate) const;
+  bool has_lost_route_behind_full_trunk() const;
   void recover_route();
+  // Another relay of this caller's region that gets probes whatever the scope; null if there is no reason or relay.
+  const AccessPath* find_sibling_to_probe() const;
 
   // These are in candidate_pair_trials.cc.
+  std::pair<PathCost, size_t> get_trial_cost(const Candidate& candidate) const;
   bool is_link_impaired() const;
   bool can_escape_full_link() const;
   // Whether a trial of candidate needs neither a backoff nor duplicates.
   bool is_urgent(const Candidate& candidate) const;
+  // Whether a call may leave its closing path for candidate.
+  bool may_succeed_closing_path(const Candidate& candidate) const;
   std::optional<Motive> find_motive(const Candidate& candidate);
   void start_trial();
   void continue_trial();
@@ -116,6 +127,8 @@ class CandidatePairTable {
   TimedPair replacement_;
   Instant reduced_probe_time_ = kDistantPast;
   Instant impairment_start_time_ = kNever;
+  // Since when the selected path has been closing.
+  Instant closing_start_time_ = kNever;
   bool needs_alternatives_ = false;
   bool needs_port_ = false;
   std::optional<Trial> trial_;

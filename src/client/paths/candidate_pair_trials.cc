@@ -12,6 +12,8 @@ constexpr Duration kObservationTime = 1s;
 constexpr Duration kMaxSurvivalTime = 16s;
 // The video of a moved call regains its rate in half of this time. A trunk that cannot hold it shows that in the other.
 constexpr Duration kFallbackTime = 4s;
+// Covers a relay list and a dial, or one trial. Twice this is half of a relay's default drain timeout.
+constexpr Duration kNearRelayWaitTime = 2500ms;
 // The delays of two pairs over one physical path differ by less.
 constexpr Duration kDelayTolerance = 20ms;
 
@@ -47,6 +49,7 @@ void CandidatePairTable::run_trials() {
           (conditions_.is_degraded || path.is_remote ? kHighLossFraction : kImpairedLossFraction) ||
       path.get_link_delay() > kMaxLinkDelay;
   impairment_start_time_ = is_impaired ? std::min(impairment_start_time_, now_) : kNever;
+  closing_start_time_ = path.cost.is_closing ? std::min(closing_start_time_, now_) : kNever;
   needs_alternatives_ =
       is_link_impaired() && (conditions_.is_degraded || path.get_loss_fraction() > kImpairedLossFraction);
   needs_port_ = needs_alternatives_ && (conditions_.has_room_for_duplicates) && path.queue_delay < kMaxJitter / 2 &&
@@ -60,10 +63,18 @@ void CandidatePairTable::run_trials() {
     plan_.duplicate = fallback_pair_;
     plan_.second_egress = fallback_pair_.egress;
   }
-  const bool is_optimal = get_cost(selected_) == std::pair(PathCost{}, size_t{0}) && !is_impaired &&
+  const bool is_optimal = get_trial_cost(selected_) == std::pair(PathCost{}, size_t{0}) && !is_impaired &&
                           !conditions_.is_route_narrow && !conditions_.is_degraded;
   if (!trial_ && !is_optimal && path.has_link()) start_trial();
   if (trial_) continue_trial();
+}
+
+// A call that works has time to prefer the trunks to the peer's link between the regions.
+std::pair<PathCost, size_t> CandidatePairTable::get_trial_cost(const Candidate& candidate) const {
+  auto cost = get_cost(candidate);
+  if (has_remote_egress(candidate))
+    cost.first.is_outside_home = cost.first.is_unassigned = cost.first.is_unlisted = true;
+  return cost;
 }
 
 bool CandidatePairTable::is_link_impaired() const {
@@ -93,6 +104,16 @@ bool CandidatePairTable::is_path_in_use(PathId id) const {
          id == fallback_pair_.path_id || (trial_ && id == trial_->pair.path_id);
 }
 
+bool CandidatePairTable::may_succeed_closing_path(const Candidate& candidate) const {
+  // The peer detaches from a relay soon after it has withdrawn it.
+  if (!egresses_.contains(candidate.route->egress)) return false;
+  if (!evades_shedding(candidate) || evades_shedding(selected_)) return true;
+  const bool has_near_relay = std::ranges::any_of(paths_, [](const AccessPath* path) {
+    return path->is_valid() && path->has_route && !path->is_remote && !path->cost.is_closing;
+  });
+  return now_ - closing_start_time_ >= kNearRelayWaitTime * (has_near_relay ? 2 : 1);
+}
+
 std::optional<CandidatePairTable::Motive> CandidatePairTable::find_motive(const Candidate& candidate) {
   const auto& [path, route] = candidate;
   const AccessPath& current = *selected_.path;
@@ -100,9 +121,7 @@ std::optional<CandidatePairTable::Motive> CandidatePairTable::find_motive(const 
       (route->egress != plan_.selected.egress && route->egress != egresses_.front() && !is_likely_valid(candidate)) ||
       (route != selected_.route && now_ < route->validator.get_retry_time()))
     return std::nullopt;
-  // The peer detaches from a relay soon after it has withdrawn it.
-  if (!egresses_.contains(route->egress) && current.cost.is_closing) return std::nullopt;
-  if (current.cost.is_closing) return Motive::kCost;
+  if (current.cost.is_closing) return may_succeed_closing_path(candidate) ? std::optional(Motive::kCost) : std::nullopt;
   if (path->is_overloaded || path->doubt_time != kNever) return std::nullopt;
   // The callers of a local call change their relay together, so that the call crosses no trunk meanwhile.
   const bool returns_with_peer = conditions_.is_local && current.relay == plan_.selected.egress;
@@ -118,7 +137,8 @@ std::optional<CandidatePairTable::Motive> CandidatePairTable::find_motive(const 
   if (conditions_.is_route_narrow && current.relay != plan_.selected.egress && route->egress == path->relay &&
       has_room(*path, true))
     return Motive::kRoute;
-  if (get_cost(candidate) >= get_cost(selected_) || !is_improvement(candidate, Motive::kCost)) return std::nullopt;
+  if (get_trial_cost(candidate) >= get_trial_cost(selected_) || !is_improvement(candidate, Motive::kCost))
+    return std::nullopt;
   // A call that a near relay carries alone would cross the link to a remote region twice.
   if (path->is_remote && !current.is_remote && current.relay == plan_.selected.egress &&
       path->carrier == current.carrier)
@@ -146,7 +166,7 @@ void CandidatePairTable::start_trial() {
     // An ingress whose route sheds makes no duplicates, and the peer's primary is ready to receive.
     const bool needs_other_egress = motive == Motive::kRoute && candidate.route->egress != plan_.selected.egress;
     return std::tuple(motive, needs_other_egress, !selected_.is_valid() && !is_likely_valid(candidate),
-                      get_cost(candidate));
+                      get_trial_cost(candidate));
   });
   trial_ = {best.get_pair(), *find_motive(best), now_};
   if (best.path->carrier != selected_.path->carrier) find_or_add_carrier(best.path->carrier).trial_start_time = now_;
@@ -159,13 +179,17 @@ void CandidatePairTable::continue_trial() {
   const AccessPath& current = *selected_.path;
   const Motive motive = trial_->motive;
   // The peer has changed its preference.
-  if (motive == Motive::kCost && get_cost(*candidate) >= get_cost(selected_)) return trial_.reset();
+  if (motive == Motive::kCost && get_trial_cost(*candidate) >= get_trial_cost(selected_)) return trial_.reset();
   // Without receipts, a link that closes or is impaired is left on the evidence of the links alone. A new
   // selection has had no time for its first receipt.
   const bool trusts_links =
       motive == Motive::kLink || (current.cost.is_closing && now_ - selection_time_ >= kObservationTime);
-  const bool needs_receipt =
-      candidate->route != selected_.route && (selected_.is_valid() || replacement_.pair.path_id != 0 || !trusts_links);
+  // A trunk that has room for original audio alone passes no probe, and a relay of the same region shares that trunk.
+  const bool trusts_sibling =
+      current.cost.is_closing && conditions_.is_mesh_congested && path.region == current.region && path.has_route &&
+      trial_->pair.egress == plan_.selected.egress && now_ - trial_->start_time >= kObservationTime;
+  const bool needs_receipt = candidate->route != selected_.route && !trusts_sibling &&
+                             (selected_.is_valid() || replacement_.pair.path_id != 0 || !trusts_links);
   // A trial that began on the evidence of the links has no receipt yet when the selected route becomes valid.
   const bool awaits_receipt = needs_receipt && candidate->route->validator.get_state() == PathState::kProbing &&
                               trial_->duplicate_start_time != kNever &&

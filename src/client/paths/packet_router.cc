@@ -59,7 +59,8 @@ bool PacketRouter::send_on_pair(const CandidatePair& pair, Packet packet, const 
     for (const RelayId egress : header.alternates) {
       // A replay that arrives late is no evidence against its route.
       if (history_.is_current(context_.now, header.sequence))
-        table_.record_sent_audio(context_.now, connection.get_path().relay, egress, header.sequence);
+        table_.record_sent_audio(context_.now, connection.get_path().relay, egress, header.sequence,
+                                 header.is_duplicate || egress != pair.egress);
       history_.record_send(header.sequence, {pair.path_id, egress});
     }
   }

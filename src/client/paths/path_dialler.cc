@@ -18,6 +18,11 @@ constexpr Duration kMaxFallbackTime = 750ms;
 constexpr Duration kStandbyTlsDelay = 2s;
 // Leaves time for a dial and the delay of a return within 15 s of a relay's restart at a new address.
 constexpr Duration kListRequestInterval = 3s;
+// The first while the primary drains, and the second while a standby does or has failed.
+constexpr Duration kDrainListRequestInterval = 1s;
+constexpr Duration kStandbyListRequestInterval = 10s;
+// The two lists that answer one request arrive within this time.
+constexpr Duration kMaxListSpacing = 500ms;
 // Three heartbeats of a background path.
 constexpr Duration kMinStandbyQueueTime = 6s;
 
@@ -29,22 +34,36 @@ PathDialler::PathDialler(CallContext& context, RelayListener& listener, OwnedCon
 }
 
 void PathDialler::add_contacts(const std::vector<RelayContact>& contacts) {
-  const auto get_backoff = [](const RelayRow& row) { return row.validator.get_backoff(); };
+  list_time_ = context_.now;
+  for (const RelayContact& contact : contacts) {
+    if (RelayRow* known = find_relay(contact.id)) known->listed_time = context_.now;
+  }
   for (const RelayContact& contact : contacts) {
     const RelayRow row{contact,
-                       PathValidator(contact.region == context_.get_home_region() ? kHomeBackoff : kOutsideBackoff)};
+                       PathValidator(contact.region == context_.get_home_region() ? kHomeBackoff : kOutsideBackoff),
+                       context_.now};
     if (RelayRow* known = find_relay(contact.id)) {
       const bool is_reached =
           has_path([&](const AccessPath& path) { return path.relay == contact.id && path.is_valid(); });
       if (known->contact != contact && !is_reached) *known = row;
     } else if (relays_.size() < kMaxContactCount) {
       relays_.push_back(row);
-    } else if (const auto worst = std::ranges::max_element(relays_.begin() + 1, relays_.end(), {}, get_backoff);
-               get_backoff(*worst) > 0s &&
-               !has_path([&](const AccessPath& path) { return path.relay == worst->contact.id; })) {
-      *worst = row;
+    } else if (RelayRow* evicted = find_evictable_relay()) {
+      *evicted = row;
     }
   }
+}
+
+bool PathDialler::is_stale(const RelayRow& relay) const { return relay.listed_time + kMaxListSpacing < list_time_; }
+
+PathDialler::RelayRow* PathDialler::find_evictable_relay() {
+  const auto get_rank = [this](const RelayRow& row) {
+    const bool is_evictable = (is_stale(row) || row.validator.get_backoff() > 0s) &&
+                              !has_path([&](const AccessPath& path) { return path.relay == row.contact.id; });
+    return std::tuple(is_evictable, is_stale(row), row.validator.get_backoff(), context_.now - row.listed_time);
+  };
+  RelayRow& worst = *std::ranges::max_element(relays_.begin() + 1, relays_.end(), {}, get_rank);
+  return std::get<0>(get_rank(worst)) ? &worst : nullptr;
 }
 
 PathDialler::RelayRow* PathDialler::find_relay(RelayId id) {
@@ -109,6 +128,9 @@ bool PathDialler::covers_relay(const RelayConnection& connection) const {
                                   context_.now - path.queue_start_time < kMinStandbyQueueTime;
     return !path.cost.is_closing && (!path.is_behind_full_link() || is_carrier_congested || may_be_transient);
   }
+  // A drain does not wait for the failure of a relay that has probably left the mesh.
+  const bool is_primary_closing = demand_.selected != nullptr && demand_.selected->get_path().cost.is_closing;
+  if (is_primary_closing && !path.has_link() && connection.get_outage_duration() >= kDialTimeout) return false;
   // Without any relay there is no audio that further dials could harm.
   return !demand_.is_searching ||
          (!path.has_link() && connection.get_outage_duration() < kDialTimeout / (is_selected_usable() ? 1 : 2));
@@ -153,7 +175,7 @@ void PathDialler::add_standbys(LocalNetwork& network) {
       const bool shares_region = has_path(
           [&](const AccessPath& path) { return path.cost.is_outside_home && path.region == relay->contact.region; });
       return std::tuple(!demand_.peer_relays.contains(relay->contact.id), shares_region,
-                        relay->validator.get_retry_time(), relay);
+                        relay->validator.get_retry_time(), is_stale(*relay), relay);
     });
     for (const RelayRow* relay : unattached) {
       const bool is_overdue = has_path([&](const AccessPath& path) {
@@ -185,8 +207,8 @@ bool PathDialler::require_relay(const RelayRow& relay, LocalNetwork& network) {
   if (!is_selected && demand_.expects_stalls && !has_path(std::mem_fn(&AccessPath::is_valid)) && !demand_.is_searching)
     return has_path(is_relay_path);
   if (!has_path(is_relay_path) && (context_.now < relay.validator.get_retry_time() ||
-                                   !dial_bucket_.take_tokens(context_.now, demand_.expects_stalls ? 3 : 1,
-                                                             kMaxDialsPerSecond, 2 * kMaxDialsPerSecond)))
+                                   !network.dial_bucket.take_tokens(context_.now, demand_.expects_stalls ? 3 : 1,
+                                                                    kMaxDialsPerSecond, 2 * kMaxDialsPerSecond)))
     return false;
   const bool tries_tls = context_.config.has_tls &&
                          (needs_tls || (is_selected && demand_.needs_alternatives) || allows_tls(relay, network));
@@ -240,8 +262,8 @@ void PathDialler::require_carrier(const RelayRow& relay, LocalNetwork& network, 
                                                      connection->get_outage_duration() >= kDialTimeout));
     (is_lost || is_impaired ? has_failed : is_covered) = true;
   }
-  if (is_covered || context_.now < relay.validator.get_retry_time() || connections_.size() == kMaxAccessPathCount)
-    return;
+  if (is_covered || context_.now < relay.validator.get_retry_time()) return;
+  if (connections_.size() == kMaxAccessPathCount && !evict_path(relay.contact.id, network.id)) return;
   // A new port takes another member of an ECMP group, and passes a stale entry of a NAT in front of the relay.
   uint8_t port_index = 0;
   if (has_failed && transport == Transport::kUdp && (demand_.needs_port || !is_selected_usable())) {
@@ -253,6 +275,38 @@ void PathDialler::require_carrier(const RelayRow& relay, LocalNetwork& network, 
   const auto sibling =
       std::ranges::find(connections_, relay.contact.id, [](const auto& known) { return known->get_path().relay; });
   connections_.back()->share_clock(**sibling);
+}
+
+// Networks get equal shares of the set, and within a share each relay gets one path before any gets a second.
+bool PathDialler::evict_path(RelayId relay, NetworkId network_id) {
+  const auto count_paths = [this](NetworkId id, std::optional<RelayId> relay_id = std::nullopt) {
+    return std::ranges::count_if(connections_, [&](const auto& connection) {
+      const AccessPath& path = connection->get_path();
+      return path.carrier.network_id == id && path.relay == relay_id.value_or(path.relay);
+    });
+  };
+  const ptrdiff_t own_count = count_paths(network_id);
+  const bool is_first_path = count_paths(network_id, relay) == 0;
+  const auto get_rank = [&](const std::unique_ptr<RelayConnection>& connection) {
+    const AccessPath& path = connection->get_path();
+    const NetworkId id = path.carrier.network_id;
+    const bool is_redundant = count_paths(id, path.relay) > 1;
+    const bool yields = id == network_id
+                            ? is_first_path && is_redundant && connection->get_outage_duration() >= kDialTimeout
+                            : count_paths(id) > own_count + 1;
+    return std::tuple(yields && !path.is_valid() && connection.get() != demand_.selected, !path.has_link(),
+                      is_redundant, connection->get_outage_duration());
+  };
+  const auto evicted = std::ranges::max_element(connections_, {}, get_rank);
+  if (!std::get<0>(get_rank(*evicted))) return false;
+  remove_connection(evicted - connections_.begin());
+  return true;
+}
+
+void PathDialler::remove_connection(size_t index) {
+  if (const AccessPath& path = connections_[index]->get_path(); path.port_index != 0)
+    context_.config.close_udp_port(path.carrier.network_id, path.port_index);
+  connections_.erase(connections_.begin() + static_cast<ptrdiff_t>(index));
 }
 
 bool PathDialler::check_failure(const RelayConnection& connection) {
@@ -275,9 +329,30 @@ bool PathDialler::check_failure(const RelayConnection& connection) {
   return true;
 }
 
+// Relays of this release send a changed list themselves, but an outage can lose it.
+std::optional<Duration> PathDialler::choose_list_interval(bool lacks_assigned) const {
+  if (drain_start_time_ != kNever) {
+    const bool has_successor = has_path(
+        [](const AccessPath& path) { return path.is_valid() && !path.cost.is_closing && !path.cost.is_outside_home; });
+    // A drain by policy can last for the whole call.
+    if (!has_successor)
+      return std::clamp((context_.now - drain_start_time_) / 4, kDrainListRequestInterval, kStandbyListRequestInterval);
+  }
+  if (demand_.is_searching || lacks_assigned) return kListRequestInterval;
+  const bool lacks_standby =
+      has_path([](const AccessPath& path) { return path.cost.is_closing; }) ||
+      std::ranges::any_of(relays_, [](const RelayRow& row) { return row.validator.get_backoff() > 0s; });
+  if (lacks_standby && is_selected_usable() && !demand_.selected->get_path().is_overloaded)
+    return kStandbyListRequestInterval;
+  return std::nullopt;
+}
+
 // The first list is requested early, so that a search can start without any relay.
 void PathDialler::request_contacts() {
-  auto connection = std::ranges::find_if(connections_, &RelayConnection::is_healthy);
+  const bool is_draining = demand_.selected != nullptr && demand_.selected->get_state().service.draining;
+  drain_start_time_ = is_draining ? std::min(drain_start_time_, context_.now) : kNever;
+  auto connection = std::ranges::find_if(
+      connections_, [](const auto& known) { return known->is_healthy() && known->get_role() != PathRole::kDormant; });
   // A black hole still answers requests.
   if (connection == connections_.end())
     connection = std::ranges::find_if(connections_, [](const auto& known) { return known->get_path().is_black_hole; });
@@ -289,7 +364,7 @@ void PathDialler::request_contacts() {
   const bool lacks_peer_relay = !demand_.peer_relays.empty() && find_relay(demand_.peer_relays.front()) == nullptr;
   const bool is_due = list_request_time_ == kDistantPast
                           ? path.is_remote || demand_.is_searching || context_.now - context_.start_time >= 1s
-                          : (demand_.is_searching || lacks_assigned) && elapsed >= kListRequestInterval;
+                          : elapsed >= choose_list_interval(lacks_assigned).value_or(Duration::max());
   if (!is_due && (!lacks_peer_relay || elapsed < kDialTimeout)) return;
   list_request_time_ = context_.now;
   AttachmentList named_relays = demand_.peer_relays;

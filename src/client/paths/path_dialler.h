@@ -4,7 +4,6 @@
 #include <list>
 
 #include "client/paths/relay_connection.h"
-#include "common/token_bucket.h"
 
 namespace wovenline {
 
@@ -45,6 +44,8 @@ class PathDialler {
   Instant get_update_time() const { return update_time_; }
   // Whether connection has failed for good, which starts its relay's backoff.
   bool check_failure(const RelayConnection& connection);
+  // Closes the path at index of the connections.
+  void remove_connection(size_t index);
   // The first contact, which is the assigned relay's, is never evicted.
   void add_contacts(const std::vector<RelayContact>& contacts);
 
@@ -53,9 +54,15 @@ class PathDialler {
     RelayContact contact;
     // Only its backoff is used.
     PathValidator validator;
+    // When the ticket or a relay list last named it.
+    Instant listed_time;
   };
 
   RelayRow* find_relay(RelayId id);
+  // Whether the newest relay list omits relay, which may then have been removed from the mesh.
+  bool is_stale(const RelayRow& relay) const;
+  // The row that a new contact replaces in a full table; null if all are in use or as new.
+  RelayRow* find_evictable_relay();
   bool is_selected_usable() const;
   template <typename Predicate>
   bool has_path(Predicate matches) const {
@@ -68,6 +75,10 @@ class PathDialler {
   bool require_relay(const RelayRow& relay, LocalNetwork& network);
   bool allows_tls(const RelayRow& relay, const LocalNetwork& network) const;
   void require_carrier(const RelayRow& relay, LocalNetwork& network, const SocketAddress& address, Transport transport);
+  // Removes a path that is down from a full set, for a dial of relay on network. Returns false if none should yield.
+  bool evict_path(RelayId relay, NetworkId network_id);
+  // For how long after the last request the next is due; nullopt if the known relays suffice.
+  std::optional<Duration> choose_list_interval(bool lacks_assigned) const;
   void request_contacts();
 
   CallContext& context_;
@@ -78,7 +89,10 @@ class PathDialler {
   DialDemand demand_;
   Instant update_time_;
   PathId last_path_id_ = 0;
-  TokenBucket dial_bucket_;
+  // Since when the primary has been draining; kNever if it is not.
+  Instant drain_start_time_ = kNever;
+  // When the newest relay list arrived.
+  Instant list_time_ = kDistantPast;
   Instant list_request_time_ = kDistantPast;
 };
 

@@ -6,6 +6,7 @@
 #include "client/paths/link_meter.h"
 #include "client/paths/silence_meter.h"
 #include "clock/access_clock.h"
+#include "common/token_bucket.h"
 #include "link/link.h"
 #include "link/rate/access/access_policy.h"
 #include "wire/handshake.h"
@@ -24,6 +25,8 @@ struct LocalNetwork {
   // Set by Client::remove_network.
   Instant close_time = kNever;
   SilenceMeter silence;
+  // Limits the dials of new relays.
+  TokenBucket dial_bucket;
   std::shared_ptr<LastMile> last_mile = std::make_shared<LastMile>();
 };
 

@@ -8,21 +8,29 @@ constexpr int kRecoveryPacketCount = 10;
 
 }  // namespace
 
-void RouteRow::record_sent_audio(Instant now, uint16_t sequence) {
+void RouteRow::record_sent_audio(Instant now, uint16_t sequence, bool is_refusable) {
   audio_time = now;
   if (sent_mask.none()) newest_sequence = sequence;
   const int advance = static_cast<int16_t>(sequence - newest_sequence);
   if (advance > 0) {
     sent_mask <<= advance;
+    refusable_mask <<= advance;
     newest_sequence = sequence;
   }
-  sent_mask |= std::bitset<128>(1) << std::max(-advance, 0);
+  const std::bitset<128> bit = std::bitset<128>(1) << std::max(-advance, 0);
+  sent_mask |= bit;
+  if (is_refusable) refusable_mask |= bit;
 }
 
 bool RouteRow::is_confirmed_by(const PairReceipt& receipt) const {
   const int age = static_cast<int16_t>(newest_sequence - receipt.window.newest_sequence);
-  const uint32_t expected_mask =
-      ((age >= 0 ? sent_mask >> age : sent_mask << -age) & std::bitset<128>(UINT32_MAX)).to_ulong();
+  const auto align_mask = [age](const std::bitset<128>& mask) -> uint32_t {
+    return ((age >= 0 ? mask >> age : mask << -age) & std::bitset<128>(UINT32_MAX)).to_ulong();
+  };
+  // A full trunk refuses every duplicate and passes reports, whereas a lossy route delivers some duplicates.
+  const uint32_t refused_mask =
+      (align_mask(refusable_mask) & ~receipt.window.missing_mask) == 0 ? align_mask(refusable_mask) : 0;
+  const uint32_t expected_mask = align_mask(sent_mask) & ~refused_mask;
   const uint32_t missing_mask = receipt.window.missing_mask & expected_mask;
   const bool has_recovered = std::countr_zero(missing_mask) >= kRecoveryPacketCount || std::popcount(missing_mask) <= 2;
   return receipt.delay <= kDeliveryDeadline && !receipt.window.is_lossy(expected_mask) &&
@@ -32,7 +40,7 @@ bool RouteRow::is_confirmed_by(const PairReceipt& receipt) const {
 void RouteTable::advance_time(Instant now) {
   for (RouteRow& row : rows_) {
     row.validator.advance_time(now);
-    if (now - row.audio_time > kPairTimeouts.evidence_lifetime) row.sent_mask = 0;
+    if (now - row.audio_time > kPairTimeouts.evidence_lifetime) row.sent_mask = row.refusable_mask = 0;
   }
   std::erase_if(rows_, [&](const RouteRow& row) {
     return !row.validator.is_valid() && row.validator.get_backoff() == 0s &&

@@ -23,6 +23,8 @@ struct RouteRow {
   PathValidator validator{kPairTimeouts};
   // Bit n is set if the audio packet n before newest_sequence took this route. It covers the longest round trip.
   std::bitset<128> sent_mask;
+  // Those of sent_mask that were duplicates into a congested mesh, which may refuse them all.
+  std::bitset<128> refusable_mask;
   uint16_t newest_sequence = 0;
   Instant audio_time = kDistantPast;
   // The peer's last report shows that something arrives on time.
@@ -30,7 +32,7 @@ struct RouteRow {
   // The peer's packets arrive through the same two relays.
   bool is_reverse_valid = false;
 
-  void record_sent_audio(Instant now, uint16_t sequence);
+  void record_sent_audio(Instant now, uint16_t sequence, bool is_refusable = false);
   // Whether receipt shows that the route delivers what was sent over it.
   bool is_confirmed_by(const PairReceipt& receipt) const;
 };

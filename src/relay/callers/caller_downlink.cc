@@ -33,8 +33,7 @@ void CallerSession::send_to_caller(Packet& packet) {
   CallerLink& link = *selected_link_;
   if (link.is_local() && link.intercept_packet(packet)) return;
   if (worker_.now - kDeliveryDeadline < reception_start_time_ && may_have_reached_predecessor(packet.header)) return;
-  if (link.role_ <= PathRole::kBackground && has_congested_trunk_to(caller_relays_)) {
-    // This path may cross the congested link, and bypasses its shedding.
+  if (would_evade_shedding(packet.header.stream)) {
     worker_.increment_counter(RelayCounter::kShedPackets);
     return;
   }
@@ -77,6 +76,13 @@ void CallerSession::send_to_caller(Packet& packet) {
     service.video_expiry_counter = link.link_.get_video_expiry_counter();
     update_service(service);
   }
+}
+
+bool CallerSession::would_evade_shedding(Stream stream) const {
+  const PathRole role = selected_link_->role_;
+  if (role <= PathRole::kBackground) return has_congested_trunk_to(caller_relays_);
+  return role != PathRole::kActive && is_video(stream) && !caller_relays_.empty() &&
+         has_congested_trunk_to({&caller_relays_.front(), 1});
 }
 
 bool CallerSession::has_received_audio(const PacketHeader& header) const {

@@ -72,6 +72,9 @@ void CallerSession::announce_drain() {
   ServiceState service = service_;
   service.draining = worker_.should_move_callers();
   update_service(service);
+  if (!service.draining) return;
+  list_check_time_ = kDistantPast;
+  refresh_relay_list();
 }
 
 void CallerSession::update_service(const ServiceState& service) {
@@ -123,16 +126,7 @@ void CallerSession::answer_heartbeat(CallerLink& link, const CallerHeartbeat& he
       });
   service_ = apply_cpu_state(service_);
   send_state(link, heartbeat.sequence);
-}
-
-void CallerSession::handle_request(CallerLink& /*link*/, const RelayListRequest& request) {
-  send_message(RelayList{worker_.topology->list_attachment_candidates(
-      request.region, combine_hashes(grant_.call_id, grant_.participant), kMaxListedRelays)});
-  RelayList peer_list;
-  for (const RelayId relay : request.peer_relays) {
-    if (const RelayContact* contact = worker_.topology->find_contact(relay)) peer_list.relays.push_back(*contact);
-  }
-  if (!peer_list.relays.empty()) send_message(peer_list);
+  refresh_relay_list();
 }
 
 }  // namespace wovenline

@@ -130,6 +130,8 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
 
   // caller_downlink.cc
   void send_to_caller(Packet& packet);
+  // Whether a packet of stream would cross a congested region pair on a standby link, where nothing sheds it.
+  bool would_evade_shedding(Stream stream) const;
   bool may_defer_media(const PacketHeader& header, const MessageOptions& options) const;
   void update_access_policy(CallerLink& link, const CallerHeartbeat& heartbeat);
 
@@ -139,7 +141,6 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   void add_clock_reading(RelayNotice& state, uint32_t heartbeat_sequence) const;
 
   // caller_notices.cc
-  void handle_request(CallerLink& link, const RelayListRequest& request);
   void record_route(const PathChoice& result);
   void answer_heartbeat(CallerLink& link, const CallerHeartbeat& heartbeat);
   bool is_invited() const;
@@ -160,6 +161,17 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   Route route_;
   Duration route_delay_{};
   Instant invitation_time_ = kDistantPast;
+
+  // caller_relay_list.cc
+  void handle_request(CallerLink& link, const RelayListRequest& request);
+  RelayList build_relay_list() const;
+  // Sends the relay list without a request if it has changed, or if this relay drains.
+  void refresh_relay_list();
+
+  // Of the last request. Empty stands for this relay's region.
+  std::string list_region_;
+  uint64_t sent_list_hash_ = 0;
+  Instant list_check_time_ = kNever;
 
   // caller_instance.cc
   void handle_request(CallerLink& link, const CallerLocation& location);

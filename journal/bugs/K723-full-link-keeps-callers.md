@@ -1,0 +1,46 @@
+# K723: behind a full link, callers could not change their relay
+
+Found by a model-run test of the data path.
+
+## How it showed
+
+Behind a link that audio filled by over 20%, a relay's cut gave gaps of up to 17 s, a drain sent a third of the callers to the other region, and none returned after a restart.
+
+## Cause
+
+1. The trunk took every packet with a rank from 224 for a duplicate, and refused it. That included the reports with which a caller probes a standby, so no other pair became valid.
+2. The pairs that did become valid used a caller's own link between the regions. A relay without trunks even sent all video layers over the peer's standby link, which overloaded the bottleneck for everybody.
+3. The SDK counted refused duplicates as loss on the pair under trial.
+
+## Fix
+
+- A trunk refuses only audio that is marked as a duplicate. The rank only orders the shedding.
+- A relay sheds video for a standby link that crosses a congested region pair.
+- A receipt without any of the duplicates that were sent into a congested mesh is judged by the reports alone.
+- A caller whose route is lost behind a full trunk probes a relay of its region in every scope of recovery, and moves at the first receipt.
+- A pair whose egress is remote to the peer costs more in trials, and comes last while the mesh is congested. A drain waits for a near relay, and trusts it if not even probes pass.
+
+Simulated, 20 video calls, whose audio is about 1.3 Mbit/s:
+
+| Fault, capacity in Mbit/s | Before | After |
+|---|---|---|
+| Cut of a relay, 1.7: longest gap | 4.1 to 10.3 s | 0.64 to 0.75 s |
+| Two drains, 2.8: audio on time | 78 to 84% | 100% |
+| Restart, 2.8: callers that return, of 10 | 0 | 10 |
+
+## Test
+
+`FullTrunkTest`. The three original cases pass: a gap of 0.65 s, 100% of audio, and all callers back.
+
+## Cost
+
+Probes and a standby's audio now cross a full trunk, and displace a little video while they last. Where audio fills about 90% of the link, a cut still gave
+a gap of 1.0 to 1.4 s on 2 of 6 seeds, and callers do not return while their probes are shed.
+
+## What failed
+
+- The first item alone left gaps of up to 10 s at 1.7 Mbit/s, because of the unshed video.
+- Delaying the selection of a remote pair by 2 s gained nothing, and lost audio after a partition on 7 of 8 seeds.
+- Giving the original to the replacement whenever a receipt was missing hurt callers with a remote primary: 7 of 8 seeds against 1.
+- The higher cost of a remote egress in the recovery too made a region's crash take over 1 s on 3 of 16 seeds.
+- With the flow's own rank for probes, callers return on a nearly full link, but drains there had gaps of up to 2.6 s.
