@@ -44,6 +44,17 @@ std::string normalize_integer(const std::string& text) {
   return std::to_string(number);
 }
 
+// Only the action of the deepest subcommand runs, so it must get each option that precedes its name, or refuse it.
+void inherit_options(const CLI::App& parent, CLI::App& selected) {
+  for (const CLI::Option* given : parent.get_options([](const CLI::Option* option) { return option->count() > 0; })) {
+    CLI::Option* own = selected.get_option_no_throw(given->get_name());
+    if (own == nullptr) throw InputError(given->get_name() + " is not an option of " + selected.get_name());
+    if (own->count() > 0) throw InputError(given->get_name() + " is given twice");
+    own->add_result(given->results());
+    own->run_callback();
+  }
+}
+
 }  // namespace
 
 int Command::run_program(int argument_count, char** arguments, const std::function<void(Command)>& register_commands) {
@@ -53,8 +64,10 @@ int Command::run_program(int argument_count, char** arguments, const std::functi
   register_commands(Command(&app, &actions));
   try {
     app.parse(argument_count, arguments);
-    const CLI::App* selected = &app;
+    CLI::App* selected = &app;
     while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
+    for (CLI::App* parent = selected->get_parent(); parent != nullptr; parent = parent->get_parent())
+      inherit_options(*parent, *selected);
     if (const auto action = actions.find(selected); action != actions.end()) {
       const int status = action->second();
       flush_standard_output();
@@ -81,6 +94,9 @@ void Command::add_option(const std::string& name, Value& value, const std::strin
   if constexpr (std::is_arithmetic_v<Value>) option->capture_default_str();
   using Scalar = decltype(get_scalar(value));
   if constexpr (std::is_integral_v<Scalar>) option->transform(normalize_integer<Scalar>);
+  // CLI11 would take an empty value, as of an unset shell variable, for an absent option.
+  if constexpr (std::is_same_v<Value, std::optional<std::string>>)
+    option->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; });
 }
 
 void Command::add_flag(const std::string& name, bool& value, const std::string& description) {

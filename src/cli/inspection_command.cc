@@ -13,9 +13,11 @@ namespace {
 
 using nlohmann::json;
 
+constexpr const char* kDefaultConfigFile = "/etc/wovenline/operator.toml";
+
 struct ViewArguments {
-  std::string config_file = "/etc/wovenline/operator.toml";
-  std::string state_directory;
+  std::optional<std::string> config_file;
+  std::optional<std::string> state_directory;
   bool prints_json = false;
   ViewFilter filter;
   std::string call_id;
@@ -29,13 +31,18 @@ struct ViewArguments {
 using ViewFetcher = std::function<json(ControlClient&, const ViewArguments&)>;
 
 json load_view(const ViewArguments& arguments, const ViewFetcher& fetch_view) {
+  if (std::ranges::count(std::array{arguments.config_file.has_value(), arguments.state_directory.has_value(),
+                                    !arguments.record_paths.empty()},
+                         true) > 1)
+    throw InputError("--config, --state-dir and --records exclude each other");
   if (!arguments.record_paths.empty()) return read_call_view(arguments.record_paths, arguments.call_id);
-  if (arguments.state_directory.empty() && !std::filesystem::exists(arguments.config_file)) {
-    throw InputError(arguments.config_file +
+  const std::string config_file = arguments.config_file.value_or(kDefaultConfigFile);
+  if (!arguments.state_directory && !std::filesystem::exists(config_file)) {
+    throw InputError(config_file +
                      " does not exist; pass --config with the operator.toml that `init` wrote, or --state-dir");
   }
-  ControlClient client(arguments.state_directory.empty() ? load_operator_config(arguments.config_file)
-                                                         : load_lab_operator_config(arguments.state_directory));
+  ControlClient client(arguments.state_directory ? load_lab_operator_config(*arguments.state_directory)
+                                                 : load_operator_config(config_file));
   return fetch_view(client, arguments);
 }
 
@@ -44,7 +51,7 @@ std::shared_ptr<ViewArguments> register_view(Command& command, const ViewFetcher
                                              void (*print_view)(std::ostream&, const json&)) {
   auto arguments = std::make_shared<ViewArguments>();
   command.add_option("--config", arguments->config_file,
-                     "The operator.toml that `init` wrote (default " + arguments->config_file + ")");
+                     std::string("The operator.toml that `init` wrote (default ") + kDefaultConfigFile + ")");
   command.add_option("--state-dir", arguments->state_directory,
                      "Instead of --config: the directory of a cluster from `up`");
   command.add_flag("--json", arguments->prints_json, "Print JSON instead of tables");

@@ -34,6 +34,8 @@ int run_search(SearchArguments& arguments) {
       options.seed_count > INT64_MAX - options.first_seed) {
     throw InputError(fmt::format("--seeds must be at least 1, and its sum with --first-seed at most {}", INT64_MAX));
   }
+  if (arguments.adds_clock_faults && arguments.has_false_reports)
+    throw InputError("--clock-faults and --unreported-clock-faults exclude each other");
   if (arguments.adds_clock_faults) options.clock_faults = ClockFaultKind::kReported;
   if (arguments.has_false_reports) options.clock_faults = ClockFaultKind::kUnreported;
   if (!arguments.scenario_path.empty()) {

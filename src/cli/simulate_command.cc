@@ -61,6 +61,8 @@ int run_simulate(const SimulateOptions& options) {
   if (const double seconds = options.debug_interval_seconds.value_or(1); !(seconds > 0 && seconds <= 1e6)) {
     throw InputError(fmt::format("--debug-interval must be above 0 and at most 1000000, but is {}", seconds));
   }
+  if (!options.debug_relay_prefix.empty() && !options.debug && !options.debug_interval_seconds)
+    throw InputError("--debug-relays needs --debug or --debug-interval");
   create_output_directory(options.output_directory);
   Simulation simulation(std::move(scenario), thread_count);
   play_scenario(simulation, options);

@@ -7,11 +7,13 @@
 #include "common/prefetch.h"
 #include "control/capacity_planner.h"
 #include "control/idle_evidence.h"
+#include "control/placement.h"
 #include "control/relay_membership.h"
 #include "control/relay_outbox.h"
 #include "control/released_calls.h"
 #include "control/request_validation.h"
 #include "control/turn_caller_monitor.h"
+#include "wire/caller_cost.h"
 
 namespace wovenline {
 namespace {
@@ -696,6 +698,20 @@ size_t AdmissionService::count_live_relays(Instant now) const {
   const RelayRegistry& registry = get_relay_registry();
   return std::count_if(registry.get_relays().begin(), registry.get_relays().end(),
                        [&](const auto& relay) { return accepts_callers(now, relay.second); });
+}
+
+AdmissionService::RelayCapacity AdmissionService::estimate_capacity(RelayId relay) const {
+  const LoadReport& report = get_relay_registry().get_relays().at(relay).report;
+  const Reservations& reservations = get_ledger().get_reservations();
+  const uint32_t caller_count = reservations.get_caller_count(relay);
+  const uint32_t caller_cost =
+      caller_count > 0 ? reservations.get_caller_cost(relay) / caller_count : estimate_caller_cost({}, {});
+  RelayCapacity capacity{static_cast<uint32_t>(
+      std::min<uint64_t>(report.capacity_callers, report.cpu_capacity.value_or(UINT64_MAX) / caller_cost))};
+  const RegionMap& map = implementation_->planner.get_map();
+  if (map.find_region_of_relay(relay) && map.get_relay(relay).live)
+    capacity.spare_count = count_spare_callers(map.get_relay(relay), reservations, caller_cost);
+  return capacity;
 }
 
 size_t AdmissionService::count_relays_without_policy(Instant now) const {

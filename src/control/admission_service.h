@@ -87,6 +87,13 @@ class AdmissionService {
   // Whether the relay can be given callers, and how many relays can.
   bool accepts_callers(Instant now, const RelayState& state) const;
   size_t count_live_relays(Instant now) const;
+  // The callers that admission would place on the relay in all, and in addition to its reservations, if they are like
+  // its present ones. spare_count is nullopt unless the relay can be given callers. The relay has reported.
+  struct RelayCapacity {
+    uint32_t total_count = 0;
+    std::optional<uint32_t> spare_count;
+  };
+  RelayCapacity estimate_capacity(RelayId relay) const;
   // The running relays that have not reported the policy of get_ledger.
   size_t count_relays_without_policy(Instant now) const;
   // The calls that this node has released as abandoned.

@@ -151,11 +151,7 @@ class Placer {
 
   // In callers of this call.
   uint32_t get_headroom(const RegionRelay& relay) const {
-    const uint32_t limit = std::min(relay.caller_limit, relay.cpu_caller_limit);
-    const uint32_t spare_count = limit - std::min(limit, reservations_.get_caller_count(relay.id));
-    const uint64_t spare_cost =
-        relay.cpu_capacity - std::min(relay.cpu_capacity, reservations_.get_caller_cost(relay.id));
-    return std::min<uint64_t>(spare_count, spare_cost / caller_cost_);
+    return count_spare_callers(relay, reservations_, caller_cost_);
   }
 
   // The load that relay would have with added_callers more.
@@ -236,6 +232,13 @@ class Placer {
 };
 
 }  // namespace
+
+uint32_t count_spare_callers(const RegionRelay& relay, const Reservations& reservations, uint32_t caller_cost) {
+  const uint32_t limit = std::min(relay.caller_limit, relay.cpu_caller_limit);
+  const uint32_t spare_count = limit - std::min(limit, reservations.get_caller_count(relay.id));
+  const uint64_t spare_cost = relay.cpu_capacity - std::min(relay.cpu_capacity, reservations.get_caller_cost(relay.id));
+  return std::min<uint64_t>(spare_count, spare_cost / caller_cost);
+}
 
 std::variant<Placement, PlacementFailure> place_call(const RegionMap& map, const Reservations& reservations,
                                                      const LinkBudget& budget,

@@ -12,6 +12,7 @@ constexpr double kBottleneckTrafficShare = 0.6;
 void TrunkTotals::add_trunk(const LinkMeasurement& trunk) {
   if (trunk.usable || trunk.delay > Duration::zero()) delay_ = std::min(delay_.value_or(trunk.delay), trunk.delay);
   if (!trunk.usable) return;
+  sum_.is_loss_unknown = trunk.is_loss_unknown && (sum_.is_loss_unknown || !sum_.usable);
   sum_.usable = true;
   sum_.send_rate += trunk.send_rate;
   sum_.audio_rate += trunk.audio_rate;

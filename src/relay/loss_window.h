@@ -21,7 +21,13 @@ class LossWindow {
            std::max<uint64_t>(total_count - oldest.total_count, 1);
   }
 
+  // Whether the last result rests on enough datagrams to tell a clean link from a nearly cut one.
+  bool has_enough_samples() const {
+    return samples_.back().total_count - samples_.front().total_count >= kMinSampleCount;
+  }
+
  private:
+  static constexpr uint64_t kMinSampleCount = 5;
   static constexpr Duration kSampleInterval = 1s;
 
   struct Sample {

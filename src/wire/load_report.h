@@ -45,13 +45,17 @@ struct LinkMeasurement {
   Priority priority_limit = kNoPriorityLimit;
   // Replaces loss_fraction for operators. A trunk without audio contributes its mean over kIdleLossWindow.
   std::optional<double> displayed_loss_fraction;
+  // The trunk has no audio, and has just opened or is nearly cut, so displayed_loss_fraction rests on too few
+  // datagrams.
+  bool is_loss_unknown = false;
 
   double get_displayed_loss_fraction() const { return displayed_loss_fraction.value_or(loss_fraction); }
   bool uses_idle_loss_window() const { return displayed_loss_fraction && audio_rate == DataRate(); }
   auto tie_fields() {
     return std::tuple(field<1>(neighbour), field<2>(usable), field<3>(delay), field<4>(round_trip_time),
                       field<5, AsFraction>(loss_fraction), field<6>(send_rate), field<7>(audio_rate),
-                      field<8>(capacity), field<9>(priority_limit), field<10, AsFraction>(displayed_loss_fraction));
+                      field<8>(capacity), field<9>(priority_limit), field<10, AsFraction>(displayed_loss_fraction),
+                      field<11>(is_loss_unknown));
   }
 };
 
@@ -140,10 +144,12 @@ struct NodeInventory {
   // A hash of the secrets of key_ids; 0 if the node does not report one.
   uint32_t key_fingerprint = 0;
   std::vector<ReachedLimit> reached_limits;
+  // Like certificate_expiry_s, for TURN over TLS.
+  uint64_t turn_certificate_expiry_s = 0;
 
   auto tie_fields() {
     return std::tuple(field<1>(version), field<2>(key_ids), field<3>(certificate_expiry_s), field<4>(key_fingerprint),
-                      field<5>(reached_limits));
+                      field<5>(reached_limits), field<6>(turn_certificate_expiry_s));
   }
 };
 

@@ -1,7 +1,10 @@
 // The operator's views show nothing that is old or of another call, and keep what is down.
+#include <future>
+
 #include "admission_fixture.h"
 #include "runtime/control/call_inspector.h"
 #include "runtime/control/mesh_json.h"
+#include "runtime/control/mesh_view_queue.h"
 #include "runtime/control/trunk_history.h"
 #include "runtime/http/http_server.h"
 #include "runtime/operator/mesh_problems.h"
@@ -228,6 +231,86 @@ TEST_F(MeshViewTest, ProblemsNameALossyLinkAndPutCausesFirst) {
   EXPECT_THAT(list_mesh_problems(view),
               testing::ElementsAre("Relay b-1 is down.", HasSubstr("The link from a to b loses 30"),
                                    "Relay a-0 has 3 degraded callers."));
+}
+
+class MeshProblemTest : public MeshViewTest {
+ protected:
+  std::vector<std::string> list_problems() {
+    run_for(3s);
+    json view = describe_view();
+    view["control_nodes"] = {{{"name", "c"}, {"state", "serving"}, {"problem", nullptr}, {"is_leader", true}}};
+    return list_mesh_problems(view);
+  }
+};
+
+TEST_F(MeshProblemTest, CutLinkWithADetourIsAProblemUnlessItIsDrained) {
+  mesh_.add_region("c", 1);
+  for (const char* region : {"a", "b"}) mesh_.link_regions(region, "c", 30ms);
+  mesh_.get_report(1).linked_regions = {"b"};
+  ASSERT_THAT(list_problems(), testing::IsEmpty());
+  for (const auto& [from, to] : {std::pair("a", "b"), {"b", "a"}})
+    mesh_.modify_trunks(from, to, [](LinkMeasurement& link) { link.usable = false; });
+  EXPECT_THAT(list_problems(), testing::ElementsAre("The link between a and b is down."));
+  service_->change_policy({{{PolicyScope::kLink, "a", "b"}, true}}, [](const auto&) {});
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  EXPECT_EQ(describe_view()["policy_rules"][0]["link"], json({"a", "b"}));
+}
+
+TEST_F(MeshProblemTest, LossyLinkThatCallsHaveLeftIsAProblemUntilItsLossEnds) {
+  for (const double loss_fraction : {0.15, 0.0}) {
+    mesh_.modify_trunks("a", "b", [&](LinkMeasurement& link) {
+      link.loss_fraction = 0.15;
+      link.displayed_loss_fraction = loss_fraction;
+    });
+    EXPECT_THAT(list_problems(), testing::SizeIs(loss_fraction > 0));
+  }
+}
+
+TEST_F(MeshProblemTest, SheddingLinkIsAProblem) {
+  mesh_.modify_trunks("a", "b", [](LinkMeasurement& link) { link.priority_limit = make_priority(Layer::kVideo0, 0); });
+  EXPECT_THAT(list_problems(), testing::ElementsAre("The link from a to b is full, and sheds video0."));
+}
+
+TEST_F(MeshProblemTest, RegionThatItsCpuLimitsShowsThatCapacityAndIsAProblemWhenFull) {
+  for (RelayId relay = 1; relay <= 4; ++relay) mesh_.get_report(relay).cpu_capacity = 100'000;
+  ASSERT_THAT(list_problems(), testing::IsEmpty());
+  const size_t call_count = offer_calls(1000).size();
+  ASSERT_LT(call_count, 1000);
+  EXPECT_THAT(list_problems(), testing::ElementsAre(HasSubstr("Region a is full"), HasSubstr("Region b is full")));
+  EXPECT_EQ(describe_view()["relays"][0]["capacity_callers"], call_count / 2);
+}
+
+TEST_F(MeshProblemTest, ExpiringCertificateOfTurnIsAProblem) {
+  mesh_.get_report(1).inventory = {.key_ids = {1}, .turn_certificate_expiry_s = std::time(nullptr) + 100'000UL};
+  EXPECT_THAT(list_problems(), testing::ElementsAre("The certificate for TURN over TLS of a-0 expires within 2 days."));
+}
+
+TEST_F(MeshViewTest, LossOfALinkWhoseTrunksHaveTooFewSamplesIsUnknown) {
+  mesh_.modify_trunks("a", "b", [](LinkMeasurement& link) { link.is_loss_unknown = true; });
+  mesh_.get_report(3).links.back().is_loss_unknown = true;
+  run_for(1s);
+  const json links = describe_view()["region_links"];
+  EXPECT_EQ(links[0]["is_loss_known"], false);
+  EXPECT_EQ(links[1]["is_loss_known"], true);
+}
+
+TEST(MeshViewQueueTest, WaitingRequestsShareOneViewAndTheExcessIsRefusedAtOnce) {
+  std::promise<void> release;
+  std::promise<void> completion;
+  std::map<int, size_t> response_counts;
+  int view_count = 0;
+  WorkerPool workers(1);
+  MeshViewQueue queue(workers, [&] { return json(++view_count); });
+  workers.post_task([&] { release.get_future().wait(); });
+  for (size_t index = 0; index < MeshViewQueue::kMaxWaitingCount + 3; ++index)
+    queue.add_request([&](const HttpResponse& response) { ++response_counts[response.status]; });
+  EXPECT_THAT(response_counts, testing::ElementsAre(testing::Pair(503, 3)));
+  workers.post_task([&] { completion.set_value(); });
+  release.set_value();
+  completion.get_future().wait();
+  workers.stop_threads();
+  EXPECT_EQ(response_counts[200], MeshViewQueue::kMaxWaitingCount);
+  EXPECT_EQ(view_count, 1);
 }
 
 }  // namespace

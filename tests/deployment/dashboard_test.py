@@ -73,7 +73,8 @@ class MeshHandler(http.server.BaseHTTPRequestHandler):
             self.server.poll_count += 1
             mesh = make_mesh(self.server.poll_count)
             mesh["relays"][-1].update(self.server.last_relay_fields)
-            body = json.dumps(mesh)
+            mesh["region_links"][-1].update(self.server.last_link_fields)
+            body = json.dumps({**mesh, **self.server.mesh_fields})
         self.send_response(status)
         self.send_header("Content-Type", f"{content_type}; charset=utf-8")
         self.end_headers()
@@ -85,6 +86,8 @@ class DashboardTest(ProcessTestCase):
         self.server = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), MeshHandler))
         self.server.poll_count, self.server.max_poll_count = 0, max_poll_count
         self.server.last_relay_fields = {}
+        self.server.last_link_fields = {}
+        self.server.mesh_fields = {}
         self.server.challenge = {"node": "control-0", "nonce": "1"}
         self.server.authorizations = set()
         self.server.is_running = threading.Event()
@@ -111,6 +114,18 @@ class DashboardTest(ProcessTestCase):
         self.assertEqual(browser.find_elements("tag name", "i"), [])
         self.assertEqual(browser.list_unreadable_texts_on_phone(), [])
         self.assertEqual(browser.list_script_errors(), [])
+
+    def test_rules_suspect_relays_and_unknown_loss_are_shown(self):
+        browser = self.open_dashboard(TOKEN)
+        self.server.last_link_fields = {"was_usable": True, "usable": True, "is_loss_known": False}
+        self.server.mesh_fields = {"suspect_groups": [["relay 99"]], "policy_rules": [
+            {"link": ["a", "b"], "drain": True}, {"region": "c", "transit": False}, {"link": ["a", "c"], "price": 1}]}
+        browser.wait_for_text("#policy", "drains")
+        self.assertEqual(browser.list_texts("#policy li"), ["The policy drains the link between a and b.",
+                                                            "The policy denies transit through region c."])
+        self.assertIn("1 suspect", browser.list_texts("#tiles")[0])
+        self.assertIn("ready, suspect", browser.list_texts("#relays td"))
+        self.assertEqual(browser.list_texts("#links tr.unknown td:nth-child(3)"), ["–"])
 
     def test_every_problem_can_be_shown(self):
         browser = self.open_dashboard(TOKEN)

@@ -29,6 +29,26 @@ class InitTest(ProcessTestCase):
             for path in [*paths, sample]:
                 self.run_wovenline(role, "--config", path, "--check")
 
+    def test_a_repeat_keeps_the_files_of_a_relay_group(self):
+        hosts = HOSTS + '[[relay_groups]]\nname = "group"\nregion = "frankfurt"\n'
+        self.initialize_mesh(hosts)
+        files = self.read_files()
+        self.initialize_mesh(hosts)
+        self.assertEqual(self.read_files(), files)
+
+    def test_no_command_ignores_an_option(self):
+        for arguments, expected_error in [
+                ("policy --config other.toml drain region b", "other.toml does not exist"),
+                ("policy --state-dir other deny-transit b", "other/cluster.json"),
+                ("policy --config one.toml undrain region b --config two.toml", "--config is given twice"),
+                ("control --check bootstrap --config control.toml", "--check is not an option of bootstrap"),
+                ("status --config other.toml --state-dir other", "exclude each other"),
+                ("call one --config other.toml --records calls.jsonl", "exclude each other"),
+                ("search-faults --out out --seeds 1 --clock-faults --unreported-clock-faults", "exclude each other")]:
+            self.assertIn(expected_error, self.run_wovenline(*arguments.split(), expected_status=2).stderr, arguments)
+        # As from an unset shell variable. It must not select the default mesh.
+        self.assertIn("must not be empty", self.run_wovenline("policy", "--state-dir", "", expected_status=2).stderr)
+
     def test_the_check_refuses_the_certificate_of_another_node(self):
         self.initialize_mesh()
         nodes = self.directory / "mesh/nodes"

@@ -2,10 +2,13 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
+import subprocess
 import unittest
+from pathlib import Path
 
 from process_test_case import ProcessTestCase, send_request, wait_until
 
@@ -96,6 +99,47 @@ class RelayGroupTest(ProcessTestCase):
         self.assertEqual(self.wait_for_relay_ids(), ids)
         result = self.run_wovenline("relay", "--config", "host-0/relay.toml", "--check", expected_status=2)
         self.assertIn("needs the environment variable WOVENLINE_IP", result.stderr)
+
+    def test_a_relay_that_waits_for_its_id_reloads_its_keys(self):
+        shutil.copytree(self.directory / "mesh/nodes/a", self.directory / "host-4")
+        self.run_wovenline("init", "hosts.toml", "--out", "other")
+        shutil.copy(self.directory / "other/mesh.keys", self.directory / "host-4")
+        self.relays[4] = self.start_process(self.program, "relay", "--config", "host-4/relay.toml",
+                                            env={**os.environ, "WOVENLINE_IP": self.get_private_ip(4)},
+                                            stderr=subprocess.PIPE)
+        self.assertTrue(any("waiting for a relay ID" in line for line in self.relays[4].stderr))
+        shutil.copy(self.directory / "mesh/mesh.keys", self.directory / "host-4")
+        self.relays[4].send_signal(signal.SIGHUP)
+        self.assertIn(4, self.wait_for_relay_ids())
+
+    def test_a_relay_reports_and_drains_while_its_writes_hang(self):
+        shutil.copytree(self.directory / "mesh/nodes/a", self.directory / "host-4")
+        self.relays[4] = self.start_process(
+            "strace", "-D", "-f", "-o", "trace.log", "-e", "trace=/rename", "-e", "inject=/rename:delay_enter=600s",
+            self.program, "relay", "--config", "host-4/relay.toml",
+            env={**os.environ, "WOVENLINE_IP": self.get_private_ip(4)}, stderr=subprocess.PIPE)
+        # The tracer would hold the delayed threads, even after SIGKILL.
+        status_file = Path(f"/proc/{self.relays[4].pid}/status")
+        tracer_pid = wait_until(lambda: int(re.search(r"TracerPid:\s+(\d+)", status_file.read_text())[1]), "strace")
+        self.addCleanup(os.kill, tracer_pid, signal.SIGKILL)
+        self.assertIn(4, self.wait_for_relay_ids())
+        self.assertIn(".clock", (self.directory / "trace.log").read_text())
+        self.relays[4].terminate()
+        self.assertTrue(any('event="stopped"' in line for line in self.relays[4].stderr))
+
+    def test_nodes_stop_although_a_reload_waits_for_its_volume(self):
+        # Nothing writes to the pipe, so opening it never returns.
+        for process, path in [(self.relays[0], "host-0/mesh.keys"), (self.control, "mesh/nodes/control/mesh.keys")]:
+            (self.directory / path).unlink()
+            os.mkfifo(self.directory / path, 0o600)
+            process.send_signal(signal.SIGHUP)
+            process.terminate()
+            self.assertEqual(process.wait(30), 0)
+
+    def test_a_drained_relay_is_not_ready_in_its_metrics(self):
+        self.run_wovenline("policy", "--config", "mesh/operator.toml", "drain", "region", "a")
+        wait_until(lambda: "\nwovenline_relay_ready 0" in send_request(f"http://{self.get_private_ip(0)}:7501/metrics"),
+                   "the metric to follow the drain")
 
 
 if __name__ == "__main__":

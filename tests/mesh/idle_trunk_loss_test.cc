@@ -33,5 +33,14 @@ TEST(IdleTrunkLossTest, BusyPeriodHasNoWeightAfterTheWindow) {
   EXPECT_DOUBLE_EQ(window.update_loss_fraction(start_time + 11s, 9030, 1010), 0.25);
 }
 
+TEST(IdleTrunkLossTest, NewTrunkWithAFewDeliveredDatagramsHasNoKnownLoss) {
+  const Instant start_time{100s};
+  LossWindow window(start_time);
+  window.update_loss_fraction(start_time + 1s, 2, 0);
+  EXPECT_FALSE(window.has_enough_samples());
+  window.update_loss_fraction(start_time + 2s, 3, 9);
+  EXPECT_TRUE(window.has_enough_samples());
+}
+
 }  // namespace
 }  // namespace wovenline

@@ -7,6 +7,7 @@
 #include "runtime/control/call_record_log.h"
 #include "runtime/control/event_api.h"
 #include "runtime/control/leader_api.h"
+#include "runtime/control/mesh_view_queue.h"
 #include "runtime/control/node_status.h"
 #include "runtime/control/region_json.h"
 #include "runtime/control/request_forwarder.h"
@@ -14,6 +15,7 @@
 #include "runtime/dashboard/dashboard_files.h"
 #include "runtime/http/server_proof.h"
 #include "runtime/operator/call_record_files.h"
+#include "runtime/support/disk_thread.h"
 #include "runtime/support/logging.h"
 #include "runtime/support/process_limits.h"
 #include "runtime/support/signal_receiver.h"
@@ -29,6 +31,7 @@ constexpr size_t kMaxApiBodySize = 16 << 10;
 constexpr size_t kSupervisorThreadCount = 3;
 // Scrapers and health checks need few, and the API needs the file descriptors.
 constexpr size_t kMaxAdminConnections = 64;
+constexpr Duration kReloadCheckInterval = 10ms;
 
 HttpResponse make_unauthorized_response(std::string_view message) {
   HttpResponse response = make_error_response(401, "unauthorized", message);
@@ -188,9 +191,7 @@ class ControlNode {
     if (path == "/v1/regions")
       return respond(make_json_response(describe_regions(replicator_.read_service(make_probe_list))));
     if (path == "/v1/status") return respond(make_json_response(status_pages_.describe_node()));
-    read_workers_.post_task([this, respond, include_details = request.find_query_parameter("details") != "false"] {
-      respond(make_json_response(status_pages_.describe_mesh_view(include_details)));
-    });
+    (request.find_query_parameter("details") != "false" ? detailed_views_ : summary_views_).add_request(respond);
   }
 
   void receive_load_report(const HttpRequest& request, const HttpResponder& respond) {
@@ -269,6 +270,8 @@ class ControlNode {
   LeaderApi leader_api_;
   PeerExchange peer_exchange_;
   NodeStatusPages status_pages_;
+  MeshViewQueue detailed_views_{read_workers_, [this] { return status_pages_.describe_mesh_view(true); }};
+  MeshViewQueue summary_views_{read_workers_, [this] { return status_pages_.describe_mesh_view(false); }};
   RequestForwarder forwarder_;
   // The server calls its handler before its constructor has returned.
   std::atomic<bool> is_listening_ = false;
@@ -283,13 +286,19 @@ void run_control_process(const std::filesystem::path& config_file) {
   raise_open_file_limit();
   remove_etcd_variables();
   ControlNode node(load_control_config(config_file));
-  for (;;) {
-    const std::optional<int> signal_number = signals.wait_for_signal(1h);
-    if (!signal_number) continue;
-    if (signal_number != SIGHUP) break;
+  for (FileReloader reloader;;) {
+    const std::optional<int> signal_number = signals.wait_for_signal(reloader.is_loading() ? kReloadCheckInterval : 1h);
+    if (signal_number && signal_number != SIGHUP) break;
+    if (signal_number) {
+      reloader.start_load([&node, config_file] {
+        return [&node, config = load_control_config(config_file)] {
+          node.reload_config(config);
+          log_info("configuration reloaded");
+        };
+      });
+    }
     try {
-      node.reload_config(load_control_config(config_file));
-      log_info("configuration reloaded");
+      reloader.apply_finished_load();
     } catch (const std::exception& error) {
       log_error("configuration not reloaded", {{"error", error.what()}});
     }

@@ -8,6 +8,7 @@
 #include "control/trunk_totals.h"
 #include "runtime/control/call_json.h"
 #include "runtime/control/mesh_components.h"
+#include "runtime/control/policy_json.h"
 #include "runtime/operator/call_findings.h"
 #include "runtime/operator/node_inventory.h"
 
@@ -51,7 +52,9 @@ json describe_relay(const MeshSnapshot::Relay& relay, ViewValidity validity) {
           {"is_duplicated", relay.is_duplicated},
           {"is_refused", relay.is_refused},
           {"report_age_ms", relay.report_age ? json(*relay.report_age / 1ms) : json()},
-          {"capacity_callers", make_optional_value(is_known, report.capacity_callers)},
+          {"capacity_callers", make_optional_value(is_known, relay.capacity.total_count)},
+          {"spare_callers", make_optional_value(is_known && validity.has_current_ledger && relay.capacity.spare_count,
+                                                relay.capacity.spare_count.value_or(0))},
           {"reserved_callers", make_optional_value(validity.has_current_ledger, relay.reserved_caller_count)},
           {"primary_callers", make_optional_value(is_known, report.primary_caller_count)},
           {"degraded_callers", make_optional_value(is_known, report.degraded_caller_count)},
@@ -68,6 +71,7 @@ json describe_measurement(std::string_view from, std::string_view to, const Link
           {"usable", link.usable},
           {"delay_ms", to_milliseconds(link.delay)},
           {"loss_percent", 100 * link.get_displayed_loss_fraction()},
+          {"is_loss_known", link.usable && !link.is_loss_unknown},
           {"loss_window_s", make_optional_value(link.uses_idle_loss_window(), kIdleLossWindow / 1s)},
           {"send_kbit_s", link.send_rate.to_kbit_s()},
           {"audio_kbit_s", link.audio_rate.to_kbit_s()},
@@ -117,6 +121,7 @@ json describe_region_links(const MeshSnapshot& snapshot, ViewValidity validity) 
   json result = json::array();
   for (const auto& [regions, totals] : links) {
     json& link = result.emplace_back(describe_measurement(regions.first, regions.second, totals.get_measurement()));
+    link["routing_loss_percent"] = 100 * totals.get_measurement().loss_fraction;
     link["was_usable"] = link.at("usable") || linked_pairs.contains(regions);
   }
   return result;
@@ -228,7 +233,7 @@ json list_unobserved_relays(const MeshSnapshot& snapshot, const std::set<RelayId
 }  // namespace
 
 MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
-  MeshSnapshot snapshot{.call_count = service.get_call_count()};
+  MeshSnapshot snapshot{.call_count = service.get_call_count(), .policy = service.get_ledger().get_policy()};
   const RelayRegistry& registry = service.get_relay_registry();
   for (const auto& [id, contact] : *service.get_ledger().get_directory()) snapshot.relays[id].contact = contact;
   for (const RelayId id : registry.get_reached_relays()) {
@@ -240,6 +245,7 @@ MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
     if (state.is_silent(now) && !snapshot.relays.contains(id)) continue;
     MeshSnapshot::Relay& relay = snapshot.relays[id];
     relay = {.contact = state.report.contact, .report_age = now - state.report_time, .report = state.report};
+    relay.capacity = service.estimate_capacity(id);
     relay.is_duplicated = !state.is_silent(now) && state.is_duplicated();
     const bool is_draining = state.report.draining || service.get_ledger().get_policy().drains_relay(relay.contact);
     if (registry.is_running(now, state))
@@ -272,6 +278,7 @@ json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool inc
             {"relays", std::move(relays)},
             {"region_links", describe_region_links(snapshot, validity)},
             {"region_routes", describe_region_routes(snapshot)},
+            {"policy_rules", make_optional_value(validity.has_current_ledger, describe_policy_rules(snapshot.policy))},
             {"suspect_groups", describe_suspect_groups(snapshot)}};
   if (include_details) {
     mesh["links"] = std::move(trunks);

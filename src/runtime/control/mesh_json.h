@@ -20,10 +20,12 @@ struct MeshSnapshot {
     bool is_duplicated = false;
     // See RelayRegistry::is_refused.
     bool is_refused = false;
+    AdmissionService::RelayCapacity capacity;
   };
 
   std::map<RelayId, Relay> relays;
   size_t call_count = 0;
+  TrafficPolicy policy;
 };
 
 MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now);

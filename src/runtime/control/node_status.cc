@@ -46,7 +46,7 @@ NodeStatusPages::Summary NodeStatusPages::summarize_service(const AdmissionServi
     }
     summary.usable_link_count += state->count_usable_links();
     summary.degraded_caller_count += state->report.degraded_caller_count;
-    if (service.accepts_callers(now, *state)) summary.capacity_callers += state->report.capacity_callers;
+    if (service.accepts_callers(now, *state)) summary.capacity_callers += service.estimate_capacity(id).total_count;
   }
   const NodeConnectivity connectivity = peers_.get_connectivity();
   summary.validity = {replicator_.has_current_ledger(), connectivity.reaches_majority && connectivity.receives_reports};

@@ -29,7 +29,8 @@ function describeLiveCall(call) {
     call.findings.length > 0 ? fillList(createElement("ul", {class: "bad"}), call.findings) :
       createParagraph("Nothing on its routes is shed or lossy."),
     createTable(["Sender", "Route", "Route delay", "Access RTT", "Downlink loss", "Longest gap", "Failovers"], call.callers,
-        (caller) => [caller.degraded ? "bad" : "", caller.id, formatPath(caller.route), formatMilliseconds(caller.route_delay_ms),
+        (caller) => [caller.degraded ? "bad" : "", caller.id, formatPath(caller.route),
+          formatMilliseconds(caller.route.length > 0 ? caller.route_delay_ms : null),
           formatMilliseconds(caller.access_round_trip_ms), formatPercent(caller.downlink_loss_percent),
           formatMilliseconds(caller.longest_audio_gap_ms), formatCount(caller.failovers)])];
 }
@@ -53,7 +54,8 @@ function describeRecord(record) {
           session.routes.map(formatPath).join("; ")]),
     createElement("h4", {}, "Degradations"),
     createTable(["Caller", "Cause", "Lowest layer", "From", "Duration"], degradations,
-        (entry) => ["bad", entry.id, entry.cause, entry.lowest_layer, formatTime(entry.start_time), `${entry.duration_s.toFixed(1)} s`])];
+        (entry) => ["bad", entry.id, entry.cause, entry.lowest_layer, formatTime(entry.start_time),
+          entry.duration_s < 0.1 ? "under 0.1 s" : `${entry.duration_s.toFixed(1)} s`])];
 }
 
 async function describeCall(callId) {
@@ -69,7 +71,8 @@ async function describeCall(callId) {
     if (![callId, ""].includes(callId.trim())) return describeCall(callId.trim());
     if (error.status !== 404) throw error;
     return [createParagraph(`${callId} is not a live call, and this control node has no record of it. ` +
-      "A record is written within 15 s of a call's deletion. `wovenline call` searches all nodes and exported files.")];
+      "A record is written within 15 s of a call's deletion, and may be on another node only. " +
+      "`wovenline call` searches all nodes and exported files.")];
   }
 }
 

@@ -44,11 +44,12 @@ function shortenLabel(name) {
   return name.length > maxLength ? `${name.slice(0, maxLength - 1)}…` : name;
 }
 
-const formatLossWindow = (link) => link.loss_window_s ? ` (${link.loss_window_s} s mean)` : "";
+const formatLossWindow = (link) => link.loss_window_s && link.state !== "unknown" ? ` (${link.loss_window_s} s mean)` : "";
+const formatLoss = (link) => formatPercent(["down", "unknown"].includes(link.state) ? null : link.loss_percent);
 
 function describeLink(link) {
   const figures = link.state === "down" ? "down" :
-    `${formatPercent(link.loss_percent)} loss${formatLossWindow(link)}, ${formatRate(link.send_kbit_s)}`;
+    `${formatLoss(link)} loss${formatLossWindow(link)}, ${formatRate(link.send_kbit_s)}`;
   return createElement("title", {}, `${link.from} → ${link.to}: ${figures}`);
 }
 
@@ -67,6 +68,7 @@ function getRegionState(region) {
 
 function drawProblems() {
   fillList(findElement("problems"), model.problems.slice(0, MAX_PROBLEM_COUNT));
+  fillList(findElement("policy"), model.policySentences);
   const furtherProblems = model.problems.slice(MAX_PROBLEM_COUNT);
   const details = findElement("further-problems");
   details.hidden = furtherProblems.length === 0;
@@ -89,12 +91,14 @@ function drawTiles() {
         createElement("svg", {viewBox: `0 0 ${Math.max(measured.length - 1, 1)} 20`, preserveAspectRatio: "none"},
             createElement("polyline", {points})));
   });
+  const suspectCount = model.suspectNames.size;
   const servingCount = model.controlNodes.filter((node) => node.state === "serving").length;
   const leader = model.controlNodes.find((node) => node.is_leader);
   findElement("tiles").replaceChildren(
       createTile("Control nodes", `${servingCount} of ${model.controlNodes.length}`,
           !leader ? "bad" : servingCount < model.controlNodes.length ? "lossy" : "", leader ? `${leader.name} leads` : "No leader"),
-      createTile("Relays ready", formatReadyCount(relays), countReady(relays) < relays.length ? "lossy" : ""),
+      createTile("Relays ready", formatReadyCount(relays), countReady(relays) < relays.length || suspectCount > 0 ? "lossy" : "",
+          suspectCount > 0 ? `${suspectCount} suspect` : ""),
       createTile("Admitted calls", formatCount(model.callCount), ""),
       createTile("Degraded callers", formatCallers(relays, "degraded_callers"), degradedCount > 0 ? "bad" : ""),
       ...layerTiles);
@@ -163,7 +167,7 @@ function drawTables() {
       model.links.filter((link) => matchesFilter(link.from, link.to)).sort(compareLinks),
       (link) => [link.state, formatPath([link.from, link.to]),
         link.state === "down" ? "down" : formatMilliseconds(link.delay_ms),
-        formatPercent(link.state === "down" ? null : link.loss_percent) + formatLossWindow(link), formatRate(link.send_kbit_s),
+        formatLoss(link) + formatLossWindow(link), formatRate(link.send_kbit_s),
         link.capacity_kbit_s === null ? "–" : formatRate(link.capacity_kbit_s), link.shed_layer ?? "–"]);
   drawTable("paths", ["Path", "Flows"], model.paths.filter((path) => matchesFilter(...path.regions)),
       (path) => ["", formatPath(path.regions), formatCount(path.flow_count)]);
@@ -176,11 +180,12 @@ function drawTables() {
         formatPercent(computeOnTimePercents(region.relays, previousRelaysById)[0], 2),
         formatHighestCpuLoad(region.relays)]);
   const relays = regions.flatMap((region) => region.relays)
-      .filter((relay) => relay.state !== "ready" || relay.degraded_callers > 0 || relay.cpu_load > HIGH_CPU_LOAD)
+      .filter((relay) => relay.state !== "ready" || relay.degraded_callers > 0 || relay.cpu_load > HIGH_CPU_LOAD ||
+        model.suspectNames.has(relay.name))
       .sort((first, second) => (first.state === "ready") - (second.state === "ready") || second.degraded_callers - first.degraded_callers);
   drawTable("relays", ["Relay", "State", "Callers", "Degraded", "CPU"], relays,
       (relay) => [relay.degraded_callers > 0 || relay.state === "down" ? "bad" : "lossy", relay.name,
-        relay.state,
+        model.suspectNames.has(relay.name) ? `${relay.state}, suspect` : relay.state,
         formatCallers([relay], "primary_callers"), formatCallers([relay], "degraded_callers"), formatHighestCpuLoad([relay])]);
   drawTable("control-nodes", ["Node", "State", "Role", "Calls", "Version"], model.controlNodes,
       (node) => [node.state === "serving" && !node.problem ? "" : "bad", node.name === model.nodeName ? `${node.name} (this page)` : node.name,

@@ -13,6 +13,7 @@ export function sumValues(items, getValue) {
 
 function getLinkState(link) {
   if (!link.usable) return "down";
+  if (link.is_loss_known === false) return "unknown";
   if (link.loss_percent >= BAD_PERCENT) return "bad";
   if (link.shed_layer) return "shedding";
   return link.loss_percent >= LOSSY_PERCENT ? "lossy" : "good";
@@ -41,6 +42,14 @@ export function computeOnTimePercents(relays, previousRelaysById) {
   });
 }
 
+// Prices are left out, because a mesh can have one for each link.
+function describePolicyRules(rules) {
+  return rules.flatMap((rule) => {
+    const target = rule.link ? `the link between ${rule.link.join(" and ")}` : rule.region ? `region ${rule.region}` : `relay ${rule.relay}`;
+    return [...rule.drain ? [`The policy drains ${target}.`] : [], ...rule.transit === false ? [`The policy denies transit through ${target}.`] : []];
+  });
+}
+
 export function buildModel(mesh) {
   const regions = new Map(mesh.relays.map((relay) => [relay.region, {name: relay.region, relays: []}]));
   for (const relay of mesh.relays) regions.get(relay.region).relays.push(relay);
@@ -48,6 +57,8 @@ export function buildModel(mesh) {
     nodeName: mesh.node,
     controlNodes: mesh.control_nodes,
     problems: mesh.problems,
+    policySentences: describePolicyRules(mesh.policy_rules ?? []),
+    suspectNames: new Set(mesh.suspect_groups?.flat()),
     callCount: mesh.call_count,
     relaysById: new Map(mesh.relays.map((relay) => [relay.id, relay])),
     regions: [...regions.values()].sort((first, second) => first.name.localeCompare(second.name)),

@@ -45,7 +45,10 @@ void print_live_call(std::ostream& output, const json& view) {
                {"VIDEO KBIT/S", "video_kbit_s"},
                {"RELAYS AT ADMISSION", "relays"}},
               view.at("participants"));
-  if (!view.at("callers").empty()) {
+  if (json callers = view.at("callers"); !callers.empty()) {
+    for (json& caller : callers) {
+      if (caller.at("route").empty()) caller["route_delay_ms"] = nullptr;
+    }
     output << '\n';
     print_table(output,
                 {{"SENDER", "id"},
@@ -55,7 +58,7 @@ void print_live_call(std::ostream& output, const json& view) {
                  {"DOWNLINK LOSS %", "downlink_loss_percent"},
                  {"LONGEST GAP MS", "longest_audio_gap_ms"},
                  {"FAILOVERS", "failovers"}},
-                view.at("callers"));
+                callers);
   }
   for (const json& route : view.at("routes")) {
     output << fmt::format("\nRoute {} carries {} flows between the call's relays:\n", format_cell(route.at("relays")),

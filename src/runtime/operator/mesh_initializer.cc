@@ -124,12 +124,13 @@ class MeshInitializer {
     std::map<std::string, RelayId> existing_ids;
     int64_t last_id = 0;
     const auto record_id = [&](const std::string& name, const TomlTable& config) {
+      // A relay group and a control node have none.
+      if (!config.has_key("id")) return;
       existing_ids[name] = config.get_integer("id", 1, UINT16_MAX);
       last_id = std::max<int64_t>(last_id, existing_ids[name]);
     };
     for (const fs::path& path : fs::directory_iterator(root_ / "generated")) {
-      if (path.extension() != ".toml") continue;
-      if (const TomlTable record = TomlTable::load_file(path); record.has_key("id")) record_id(path.stem(), record);
+      if (path.extension() == ".toml") record_id(path.stem(), TomlTable::load_file(path));
     }
     for (const fs::path& directory : fs::directory_iterator(root_ / "nodes")) {
       if (fs::exists(directory / "relay.toml"))

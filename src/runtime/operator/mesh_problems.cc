@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "runtime/operator/text_table.h"
 
 namespace wovenline {
@@ -50,10 +52,11 @@ json group_nodes(const std::vector<json>& nodes, const std::vector<std::string>&
 }
 
 // Certificates from one `init` expire together, so their nodes share a sentence.
-void add_certificate_problems(const json& mesh, Problems& problems) {
+void add_certificate_problems(const json& mesh, const char* validity_key, std::string_view subject,
+                              Problems& problems) {
   std::vector<json> nodes;
   for (json& node : list_running_nodes(mesh)) {
-    const json validity_s = node.at("certificate_validity_s");
+    const json validity_s = node.value(validity_key, json());
     if (validity_s.is_null() || validity_s >= kCertificateWarningDays * kDaySeconds) continue;
     node["expiry"] = validity_s <= 0
                          ? "has expired"
@@ -61,8 +64,7 @@ void add_certificate_problems(const json& mesh, Problems& problems) {
     nodes.push_back(node);
   }
   for (const json& group : group_nodes(nodes, {"expiry"})) {
-    problems.push_back(fmt::format("The TLS certificate or authority of {} {}.", format_cell(group["names"]),
-                                   format_cell(group["expiry"])));
+    problems.push_back(fmt::format("{} of {} {}.", subject, format_cell(group["names"]), format_cell(group["expiry"])));
   }
 }
 
@@ -118,8 +120,8 @@ void add_split_mesh_problems(const json& mesh, Problems& problems) {
 void add_control_node_problems(const json& node, Problems& problems) {
   const std::string subject = "Control node " + format_cell(node.contains("name") ? node["name"] : node.at("url"));
   if (node.at("state") != "serving" || !node.at("problem").is_null()) {
-    problems.push_back(
-        fmt::format("{} is {}: {}", subject, format_cell(node.at("state")), format_cell(node.at("problem"))));
+    problems.push_back(fmt::format("{} is {}{}", subject, format_cell(node.at("state")),
+                                   node.at("problem").is_null() ? "." : ": " + format_cell(node.at("problem"))));
   }
   if (node.value("is_leader", false) && node.value("voter_count", 0) > node.value("node_count", 0)) {
     problems.push_back(
@@ -192,17 +194,65 @@ void add_forwarding_problems(const json& mesh, Problems& problems) {
   }
 }
 
-// The worst first. The loss of a link without audio rests on a few datagrams, so it must be higher to count.
+// A link between regions that no path connects, or whose relays are down, is explained by another problem.
+void add_cut_link_problems(const json& mesh, Problems& problems) {
+  std::map<json, json> component_ids;
+  for (const json& relay : mesh.at("relays")) {
+    if (relay.at("state") == "ready" && !relay.value("is_stale", false))
+      component_ids[relay.at("region")] = relay.value("component_id", json());
+  }
+  std::set<std::set<json>> listed_pairs;
+  for (const json& rule : mesh.value("policy_rules", json())) {
+    if (rule.contains("link") && rule.value("drain", false)) listed_pairs.insert(rule["link"].get<std::set<json>>());
+  }
+  for (const json& link : mesh.value("region_links", json::array())) {
+    const auto from = component_ids.find(link.at("from"));
+    const auto to = component_ids.find(link.at("to"));
+    if (link.at("usable") || !link.value("was_usable", true) || from == component_ids.end() ||
+        to == component_ids.end() || from->second != to->second ||
+        !listed_pairs.insert(std::set<json>{from->first, to->first}).second)
+      continue;
+    problems.push_back(
+        fmt::format("The link between {} and {} is down.", format_cell(from->first), format_cell(to->first)));
+  }
+}
+
+// The loss of a link without audio rests on a few datagrams, so it must be higher, or be that which routing avoids.
+bool has_heavy_loss(const json& link) {
+  const bool is_confirmed = link.at("audio_kbit_s") > 0 || link.value("routing_loss_percent", 0.0) >= kHeavyLossPercent;
+  return link.at("usable") && link.at("loss_percent") >= (is_confirmed ? kHeavyLossPercent : kHeavyIdleLossPercent);
+}
+
+// The worst first.
 void add_link_problems(const json& mesh, Problems& problems) {
   std::vector<json> links;
   for (const json& link : mesh.value("region_links", json::array())) {
-    const double min_loss_percent = link.at("audio_kbit_s") > 0 ? kHeavyLossPercent : kHeavyIdleLossPercent;
-    if (link.at("usable") && link.at("loss_percent") >= min_loss_percent) links.push_back(link);
+    if (has_heavy_loss(link)) links.push_back(link);
   }
   std::ranges::stable_sort(links, std::greater(), [](const json& link) { return link["loss_percent"].get<double>(); });
   for (const json& link : links) {
     problems.push_back(fmt::format("The link from {} to {} loses {}% before repair.", format_cell(link.at("from")),
                                    format_cell(link.at("to")), format_cell(link.at("loss_percent"))));
+  }
+}
+
+void add_capacity_problems(const json& mesh, Problems& problems) {
+  for (const json& link : mesh.value("region_links", json::array())) {
+    if (const json layer = link.value("shed_layer", json()); !layer.is_null()) {
+      problems.push_back(fmt::format("The link from {} to {} is full, and sheds {}.", format_cell(link.at("from")),
+                                     format_cell(link.at("to")), format_cell(layer)));
+    }
+  }
+  std::map<json, uint64_t> spare_counts;
+  for (const json& relay : mesh.at("relays")) {
+    if (const json count = relay.value("spare_callers", json()); !count.is_null())
+      spare_counts[relay.at("region")] += count.get<uint64_t>();
+  }
+  for (const auto& [region, count] : spare_counts) {
+    // A call has two callers.
+    if (count < 2)
+      problems.push_back(
+          fmt::format("Region {} is full, so new calls go to its neighbours or get 429.", format_cell(region)));
   }
 }
 
@@ -265,9 +315,12 @@ Problems list_mesh_problems(const json& mesh) {
   for (const json& relay : mesh.at("relays")) add_relay_problems(relay, is_complete, problems);
   if (is_complete) add_split_mesh_problems(mesh, problems);
   add_forwarding_problems(mesh, problems);
+  if (is_complete) add_cut_link_problems(mesh, problems);
   add_link_problems(mesh, problems);
+  add_capacity_problems(mesh, problems);
   add_limit_problems(mesh, problems);
-  add_certificate_problems(mesh, problems);
+  add_certificate_problems(mesh, "certificate_validity_s", "The TLS certificate or authority", problems);
+  add_certificate_problems(mesh, "turn_certificate_validity_s", "The certificate for TURN over TLS", problems);
   add_key_problems(mesh, problems);
   add_key_secret_problems(mesh, problems);
   for (const json& relay : mesh.at("relays")) add_caller_problems(relay, problems);

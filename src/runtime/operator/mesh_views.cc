@@ -7,6 +7,7 @@
 #include "common/input_error.h"
 #include "runtime/operator/call_findings.h"
 #include "runtime/operator/mesh_problems.h"
+#include "runtime/operator/policy_view.h"
 #include "runtime/operator/text_table.h"
 
 namespace wovenline {
@@ -73,6 +74,17 @@ json filter_rows(const json& mesh, const ViewFilter& filter, const char* key,
   return rows;
 }
 
+// Only rules that move all traffic, because a mesh can have a price for each link.
+void print_policy_rules(std::ostream& output, const json& view) {
+  json rules = json::array();
+  for (const json& rule : view.at("policy_rules")) {
+    if (rule.value("drain", false) || !rule.value("transit", true)) rules.push_back(rule);
+  }
+  if (rules.empty()) return;
+  output << '\n';
+  print_policy_view(output, {{"rules", rules}});
+}
+
 }  // namespace
 
 void print_sentences(std::ostream& output, const json& sentences, const char* text_if_empty = nullptr) {
@@ -85,7 +97,9 @@ void print_sentences(std::ostream& output, const json& sentences, const char* te
 void print_link_table(std::ostream& output, const json& links) {
   json rows = links;
   for (json& row : rows) {
-    if (const json window_s = row.value("loss_window_s", json()); !window_s.is_null())
+    if (!row.value("is_loss_known", true)) {
+      row["loss_percent"] = nullptr;
+    } else if (const json window_s = row.value("loss_window_s", json()); !window_s.is_null())
       row["loss_percent"] = fmt::format("{} ({} s mean)", format_cell(row.at("loss_percent")), format_cell(window_s));
   }
   print_table(output,
@@ -115,6 +129,7 @@ json fetch_status_view(ControlClient& client) {
           {"control_nodes", mesh.at("control_nodes")},
           {"regions", summarize_regions(mesh.at("relays"))},
           {"relays", mesh.at("relays")},
+          {"policy_rules", mesh.value("policy_rules", json())},
           {"problems", list_mesh_problems(mesh)}};
 }
 
@@ -136,6 +151,7 @@ void print_status_view(std::ostream& output, const json& view) {
   output << '\n';
   print_table(output, {{"VERSION", "version"}, {"KEY IDS", "key_ids"}, {"NODES", "names"}},
               group_running_nodes(view, {"version", "key_ids"}));
+  print_policy_rules(output, view);
   print_sentences(output, view.at("problems"), "No problems.");
 }
 
@@ -153,11 +169,14 @@ json fetch_links_view(ControlClient& client, const ViewFilter& filter) {
   };
   std::stable_sort(links.begin(), links.end(),
                    [&](const json& first, const json& second) { return get_severity(first) > get_severity(second); });
-  return {{"links", std::move(links)}, {"problems", list_table_problems(mesh)}};
+  return {{"links", std::move(links)},
+          {"policy_rules", mesh.value("policy_rules", json())},
+          {"problems", list_table_problems(mesh)}};
 }
 
 void print_links_view(std::ostream& output, const json& view) {
   print_link_table(output, view.at("links"));
+  print_policy_rules(output, view);
   print_sentences(output, view.at("problems"));
 }
 
@@ -172,11 +191,14 @@ json fetch_routes_view(ControlClient& client, const ViewFilter& filter) {
   std::stable_sort(routes.begin(), routes.end(), [](const json& first, const json& second) {
     return first.at("flow_count") > second.at("flow_count");
   });
-  return {{"routes", std::move(routes)}, {"problems", list_table_problems(mesh)}};
+  return {{"routes", std::move(routes)},
+          {"policy_rules", mesh.value("policy_rules", json())},
+          {"problems", list_table_problems(mesh)}};
 }
 
 void print_routes_view(std::ostream& output, const json& view) {
   print_table(output, {{"FLOWS", "flow_count"}, {"PATH", "path"}}, view.at("routes"));
+  print_policy_rules(output, view);
   print_sentences(output, view.at("problems"));
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "relay/relay.h"
+#include "runtime/support/disk_thread.h"
 
 namespace wovenline {
 
@@ -15,15 +16,15 @@ class ClockStateFile {
 
   // Empty if the file is missing, damaged or from another monotonic clock.
   ByteVector load_state() const;
-  // Called a few times a second. A failure is logged once.
+  // Called a few times a second. It does not wait for the disk. A failure is logged once.
   void save_state_if_due(Instant now, const Relay& relay);
 
  private:
-  void write_state(Bytes state);
-
   const std::filesystem::path path_;
   Instant next_save_time_ = kDistantPast;
-  bool has_failed_ = false;
+  // Only thread_ uses it.
+  const std::shared_ptr<bool> has_failed_ = std::make_shared<bool>(false);
+  DiskThread thread_;
 };
 
 }  // namespace wovenline

@@ -30,6 +30,10 @@ class LoadReporter {
   // Reports until every node has every session record, for about timeout at most, and at least once.
   void send_last_reports(Duration timeout);
   void set_keys(const MeshKeys& keys);
+  void set_turn_certificate_expiry(uint64_t expiry_s) {
+    const std::scoped_lock lock(mutex_);
+    inventory_.turn_certificate_expiry_s = expiry_s;
+  }
   NodeInventory get_inventory() const;
   // Whether the leader has said that another relay has this one's ID.
   bool is_id_in_use() const { return is_id_in_use_; }

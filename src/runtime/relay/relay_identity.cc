@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "runtime/http/server_proof.h"
+#include "runtime/relay/key_reloader.h"
 #include "runtime/support/files.h"
 #include "runtime/support/key_file.h"
 #include "runtime/support/logging.h"
@@ -19,7 +20,6 @@ using nlohmann::json;
 // Longer than a node waits for an election.
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kRequestInterval = 300ms;
-constexpr Duration kWriteRetryInterval = 1min;
 
 // The file is the hash of a StoredIdentity's numbered fields, followed by those.
 std::optional<StoredIdentity> load_identity(const std::filesystem::path& path) try {
@@ -35,10 +35,23 @@ std::optional<StoredIdentity> load_identity(const std::filesystem::path& path) t
   return std::nullopt;
 }
 
+bool write_identity(const std::filesystem::path& path, const StoredIdentity& identity) try {
+  const ByteVector bytes = encode_message(identity);
+  std::string contents(to_text(std::bit_cast<std::array<uint8_t, sizeof(uint64_t)>>(hash_bytes(bytes))));
+  write_file_atomically(path, contents.append(to_text(bytes)), {.is_durable = true});
+  return true;
+} catch (const std::exception& error) {
+  log_error("cannot write identity_file, so the next start needs a control node", {{"error", error.what()}});
+  return false;
+}
+
 // Throws if the node assigns none.
-uint32_t request_generation(HttpClient& client, const std::string& url, const RelayConfig& relay) {
+uint32_t request_generation(const RelayProcessConfig& config, const std::string& url) {
+  const RelayConfig& relay = config.relay;
+  const std::string token = derive_load_report_token(relay.keys.get_active_key());
+  HttpClient client(make_control_client_config(config, [&token] { return std::string(token); }));
   const std::string body(to_text(seal_assignment_request({relay.self.region, relay.self.addresses}, relay.keys)));
-  const HttpHeaders headers{{"Authorization", "Bearer " + derive_load_report_token(relay.keys.get_active_key())}};
+  const HttpHeaders headers{{"Authorization", "Bearer " + token}};
   const HttpResult result =
       client.fetch_response(url, {"POST", std::string(kRelayAssignmentPath), headers, body}, kRequestTimeout);
   if (!result.response) throw std::runtime_error(result.error);
@@ -59,43 +72,36 @@ HttpClientConfig make_control_client_config(const RelayProcessConfig& config, st
   return client_config;
 }
 
-std::optional<StoredIdentity> acquire_identity(const RelayProcessConfig& config) {
+std::optional<StoredIdentity> acquire_identity(RelayProcessConfig& config) {
   std::optional<StoredIdentity> stored = load_identity(config.identity_file);
   if (stored && stored->addresses == config.relay.self.addresses) return stored;
   SignalReceiver signals{SIGTERM, SIGINT, SIGHUP};
-  HttpClient client(
-      make_control_client_config(config, [&] { return derive_load_report_token(config.relay.keys.get_active_key()); }));
+  KeyReloader key_reloader(config.key_file, [&](const MeshKeys& keys) { config.relay.keys = keys; });
   std::map<std::string, std::string> last_errors;
   for (size_t attempt = 0;; ++attempt) {
     const std::string& url = config.control_urls[attempt % config.control_urls.size()];
     try {
-      return StoredIdentity{request_generation(client, url, config.relay), config.relay.self.addresses};
+      // A reload that ended after the return would be lost.
+      if (!key_reloader.is_loading())
+        return StoredIdentity{request_generation(config, url), config.relay.self.addresses};
     } catch (const std::exception& error) {
       if (std::exchange(last_errors[url], error.what()) != error.what())
         log_warning("waiting for a relay ID", {{"url", url}, {"error", error.what()}});
     }
-    if (signals.wait_for_signal(kRequestInterval).value_or(SIGHUP) != SIGHUP) return std::nullopt;
+    const std::optional<int> signal_number = signals.wait_for_signal(kRequestInterval);
+    if (signal_number == SIGHUP) {
+      key_reloader.start_load();
+    } else if (signal_number) {
+      return std::nullopt;
+    }
+    key_reloader.apply_finished_load();
   }
 }
 
 void IdentityFile::save_members(const std::vector<RelayContact>& members) {
-  const std::scoped_lock lock(mutex_);
-  identity_.members = members;
-  thread_.wake_thread();
-}
-
-Duration IdentityFile::write_changes() try {
-  std::unique_lock lock(mutex_);
-  ByteVector bytes = encode_message(identity_);
-  lock.unlock();
-  if (bytes == written_bytes_) return kWriteRetryInterval;
-  std::string contents(to_text(std::bit_cast<std::array<uint8_t, sizeof(uint64_t)>>(hash_bytes(bytes))));
-  write_file_atomically(path_, contents.append(to_text(bytes)), {.is_durable = true});
-  written_bytes_ = std::move(bytes);
-  return kWriteRetryInterval;
-} catch (const std::exception& error) {
-  log_error("cannot write identity_file, so the next start needs a control node", {{"error", error.what()}});
-  return kWriteRetryInterval;
+  thread_.post_task([path = path_, identity = StoredIdentity{identity_.generation, identity_.addresses, members}] {
+    return write_identity(path, identity);
+  });
 }
 
 }  // namespace wovenline

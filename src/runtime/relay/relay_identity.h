@@ -1,8 +1,8 @@
 // The ID that a relay has from the ledger, and the file that lets it start again while no control node runs.
 #pragma once
 
-#include "runtime/control/supervisor/periodic_thread.h"
 #include "runtime/relay/relay_process_config.h"
+#include "runtime/support/disk_thread.h"
 
 namespace wovenline {
 
@@ -17,24 +17,23 @@ struct StoredIdentity {
 };
 
 // Reads config.identity_file, or asks the control nodes until one answers. Returns nullopt after SIGTERM or SIGINT.
-std::optional<StoredIdentity> acquire_identity(const RelayProcessConfig& config);
+// SIGHUP reloads the keys of config.
+std::optional<StoredIdentity> acquire_identity(RelayProcessConfig& config);
 
 // Writes on a thread of its own, because the disk may hang, and logs a failure. Thread-safe.
 class IdentityFile {
  public:
   IdentityFile(std::filesystem::path path, StoredIdentity identity)
-      : path_(std::move(path)), identity_(std::move(identity)) {}
+      : path_(std::move(path)), identity_(std::move(identity)) {
+    save_members(identity_.members);
+  }
 
   void save_members(const std::vector<RelayContact>& members);
 
  private:
-  Duration write_changes();
-
   const std::filesystem::path path_;
-  std::mutex mutex_;
-  StoredIdentity identity_;
-  ByteVector written_bytes_;
-  PeriodicThread thread_{[this] { return write_changes(); }};
+  const StoredIdentity identity_;
+  DiskThread thread_;
 };
 
 // config.control_client, which then sends the result of get_token only to a server that has proved that it holds it.

@@ -67,7 +67,7 @@ std::string render_metrics(const RelaySnapshot& snapshot) {
                  {{"id", std::to_string(snapshot.contact.id)},
                   {"name", snapshot.contact.name},
                   {"region", snapshot.contact.region}});
-  page.add_gauge("relay_ready", "1 once the relay accepts callers.", status.ready);
+  page.add_gauge("relay_ready", "1 while the relay accepts callers.", status.ready && !status.draining);
   page.add_gauge("relay_draining", "1 during a drain.", status.draining);
   page.add_gauge("relay_callers", "Attached callers.", status.primary_caller_count, {{"role", "primary"}});
   page.add_gauge("relay_callers", "Attached callers.", status.standby_caller_count, {{"role", "standby"}});

@@ -5,12 +5,12 @@
 #include "runtime/relay/clock_reading.h"
 #include "runtime/relay/clock_state_file.h"
 #include "runtime/relay/coordinator_thread.h"
+#include "runtime/relay/key_reloader.h"
 #include "runtime/relay/relay_admin.h"
 #include "runtime/relay/tls_listener.h"
 #include "runtime/relay/tls_router.h"
 #include "runtime/relay/turn_stream_listener.h"
 #include "runtime/relay/worker_sockets.h"
-#include "runtime/support/key_file.h"
 #include "runtime/support/logging.h"
 #include "runtime/support/process_limits.h"
 #include "runtime/support/signal_receiver.h"
@@ -21,7 +21,7 @@ namespace wovenline {
 namespace {
 
 constexpr Duration kClockObservationInterval = 250ms;
-// How often a draining relay checks whether it may exit.
+// How often a draining relay checks whether it may exit, and a reloading one whether its files have been read.
 constexpr Duration kDrainCheckInterval = 20ms;
 // The longest wait at the end of a drain for the control nodes to accept its session records.
 constexpr Duration kLastReportTimeout = 2s;
@@ -54,6 +54,7 @@ class RelayProcess {
       identity_file_ = std::make_unique<IdentityFile>(config.identity_file, *identity);
     }
     reporter_.emplace(config, *relay_, identity_file_.get());
+    if (!config.turn_tls_addresses.empty()) set_turn_certificate(load_turn_certificate(config.turn_tls_files));
     if (config.admin_address) start_admin_server(*config.admin_address);
   }
 
@@ -83,11 +84,14 @@ class RelayProcess {
         log_unsupported_versions();
         next_report_time = reading.now + kLoadReportInterval;
       }
-      const Duration timeout = is_draining ? kDrainCheckInterval : kClockObservationInterval;
+      key_reloader_.apply_finished_load();
+      apply_turn_certificate();
+      const bool is_reloading = key_reloader_.is_loading() || certificate_reloader_.is_loading();
+      const Duration timeout = is_draining || is_reloading ? kDrainCheckInterval : kClockObservationInterval;
       const std::optional<int> signal_number =
           signals_.wait_for_signal(std::min(timeout, next_report_time - reading.now));
       if (signal_number == SIGHUP) {
-        reload_keys();
+        key_reloader_.start_load();
         reload_turn_certificate();
       } else if (signal_number || (!is_draining && is_id_in_use())) {
         if (std::exchange(is_draining, true)) return reporter_->send_last_reports(0s);
@@ -189,26 +193,27 @@ class RelayProcess {
                 {{"count", count}});
   }
 
-  void reload_turn_certificate() try { turn_streams_.reload_certificate(); } catch (const InputError& error) {
-    log_error("cannot reload the certificate of TURN, so the old one stays", {{"error", error.what()}});
+  void set_turn_certificate(const TurnCertificate& certificate) {
+    turn_streams_.set_certificate(certificate);
+    reporter_->set_turn_certificate_expiry(certificate.expiry_s);
   }
 
-  void reload_keys() {
-    try {
-      const MeshKeys keys = load_key_file(config_.key_file);
-      relay_->set_keys(keys);
-      reporter_->set_keys(keys);
-      log_info("reloaded keys", {{"active_key", keys.get_active_key().id}, {"key_count", keys.keys.size()}});
-    } catch (const InputError& error) {
-      log_error("cannot reload keys, so the old ones stay", {{"error", error.what()}});
-    }
+  void reload_turn_certificate() {
+    if (config_.turn_tls_addresses.empty()) return;
+    certificate_reloader_.start_load([this, files = config_.turn_tls_files] {
+      return [this, certificate = load_turn_certificate(files)] { set_turn_certificate(certificate); };
+    });
+  }
+
+  void apply_turn_certificate() try { certificate_reloader_.apply_finished_load(); } catch (const InputError& error) {
+    log_error("cannot reload the certificate of TURN, so the old one stays", {{"error", error.what()}});
   }
 
   const RelayProcessConfig& config_;
   SignalReceiver signals_{SIGTERM, SIGINT, SIGHUP};
   SystemEntropy entropy_;
   TurnServer turn_server_{entropy_};
-  TurnStreamListener turn_streams_{turn_server_, config_.turn_tls_addresses, config_.turn_tls_files};
+  TurnStreamListener turn_streams_{turn_server_, config_.turn_tls_addresses};
   ClockStateFile clock_state_file_;
   TlsRouter tls_router_{
       config_.relay.worker_count,
@@ -224,6 +229,11 @@ class RelayProcess {
   std::optional<Relay> relay_;
   std::unique_ptr<IdentityFile> identity_file_;
   std::optional<LoadReporter> reporter_;
+  KeyReloader key_reloader_{config_.key_file, [this](const MeshKeys& keys) {
+                              relay_->set_keys(keys);
+                              reporter_->set_keys(keys);
+                            }};
+  FileReloader certificate_reloader_;
   std::optional<HttpServer> admin_server_;
 };
 

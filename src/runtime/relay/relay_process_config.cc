@@ -115,7 +115,7 @@ void read_turn_settings(const TomlTable& root, RelayProcessConfig& config) {
   config.turn_tls_addresses = read_addresses(table, "listen");
   config.turn_tls_files = {table.get_path("certificate_file"), table.get_path("key_file")};
   require_private_file(config.turn_tls_files.key_file);
-  check_turn_certificate(config.turn_tls_files);
+  load_turn_certificate(config.turn_tls_files);
 }
 
 void read_control_settings(const TomlTable& root, RelayProcessConfig& config) {

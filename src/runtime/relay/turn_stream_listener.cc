@@ -11,6 +11,7 @@
 #include "common/token_bucket.h"
 #include "net/clocks.h"
 #include "net/socket_calls.h"
+#include "runtime/operator/certificates.h"
 #include "turn/stream_output_queue.h"
 #include "wire/turn_framing.h"
 
@@ -89,16 +90,16 @@ using StreamPointer = std::shared_ptr<TurnStream>;
 
 }  // namespace
 
-void check_turn_certificate(const TlsFiles& files) { load_tls_context(files); }
+TurnCertificate load_turn_certificate(const TlsFiles& files) {
+  return {load_tls_context(files), read_expiry_time_s(files.certificate_file, {})};
+}
 
 class TurnStreamListener::Implementation {
  public:
-  Implementation(TurnServer& server, const std::vector<SocketAddress>& tls_addresses, TlsFiles files)
-      : server_(server), files_(std::move(files)) {
+  Implementation(TurnServer& server, const std::vector<SocketAddress>& tls_addresses) : server_(server) {
     for (const SocketAddress& address : tls_addresses)
       acceptors_.emplace_back(io_, address.ip.is_ipv4() ? tcp::v4() : tcp::v6(),
                               open_tcp_listener(address).release_fd());
-    reload_certificate();
     for (tcp::acceptor& acceptor : acceptors_) paused_acceptors_.push_back(&acceptor);
     asio::post(io_, [this] { sweep_streams(); });
     server.read_clock = read_unslewed_clock;
@@ -121,8 +122,8 @@ class TurnStreamListener::Implementation {
     });
   }
 
-  void reload_certificate() {
-    if (!acceptors_.empty()) asio::post(io_, [this, context = load_tls_context(files_)] { tls_context_ = context; });
+  void set_certificate(const TurnCertificate& certificate) {
+    asio::post(io_, [this, context = certificate.context] { tls_context_ = context; });
   }
 
  private:
@@ -291,7 +292,6 @@ class TurnStreamListener::Implementation {
   }
 
   TurnServer& server_;
-  const TlsFiles files_;
   const size_t max_stream_count_ = compute_stream_limit();
   asio::io_context io_{1};
   asio::steady_timer sweep_timer_{io_};
@@ -311,9 +311,8 @@ class TurnStreamListener::Implementation {
   std::atomic<bool> is_output_posted_ = false;
 };
 
-TurnStreamListener::TurnStreamListener(TurnServer& server, const std::vector<SocketAddress>& tls_addresses,
-                                       const TlsFiles& files)
-    : implementation_(std::make_unique<Implementation>(server, tls_addresses, files)) {}
+TurnStreamListener::TurnStreamListener(TurnServer& server, const std::vector<SocketAddress>& tls_addresses)
+    : implementation_(std::make_unique<Implementation>(server, tls_addresses)) {}
 
 TurnStreamListener::~TurnStreamListener() = default;
 
@@ -323,6 +322,8 @@ void TurnStreamListener::start_thread() {
 
 void TurnStreamListener::adopt_socket(FileDescriptor socket) { implementation_->adopt_socket(std::move(socket)); }
 
-void TurnStreamListener::reload_certificate() { implementation_->reload_certificate(); }
+void TurnStreamListener::set_certificate(const TurnCertificate& certificate) {
+  implementation_->set_certificate(certificate);
+}
 
 }  // namespace wovenline

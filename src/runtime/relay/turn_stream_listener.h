@@ -7,15 +7,25 @@
 #include "runtime/http/http_message.h"
 #include "turn/turn_server.h"
 
+namespace boost::asio::ssl {
+class context;
+}
+
 namespace wovenline {
 
+struct TurnCertificate {
+  std::shared_ptr<boost::asio::ssl::context> context;
+  // In seconds since 1970.
+  uint64_t expiry_s = 0;
+};
+
 // Throws InputError unless files has a certificate and its key.
-void check_turn_certificate(const TlsFiles& files);
+TurnCertificate load_turn_certificate(const TlsFiles& files);
 
 class TurnStreamListener {
  public:
-  // files is used only with tls_addresses. Throws std::system_error if it cannot bind.
-  TurnStreamListener(TurnServer& server, const std::vector<SocketAddress>& tls_addresses, const TlsFiles& files);
+  // With tls_addresses, set_certificate precedes start_thread. Throws std::system_error if it cannot bind.
+  TurnStreamListener(TurnServer& server, const std::vector<SocketAddress>& tls_addresses);
   ~TurnStreamListener();
 
   // The server's Relay exists between these two.
@@ -24,8 +34,8 @@ class TurnStreamListener {
 
   // Takes a TCP connection that carries TURN without TLS. Thread-safe.
   void adopt_socket(FileDescriptor socket);
-  // For later connections. Throws InputError, and then keeps the previous certificate.
-  void reload_certificate();
+  // For later connections.
+  void set_certificate(const TurnCertificate& certificate);
 
  private:
   class Implementation;

@@ -1,0 +1,13 @@
+# K755: `status` said "No problems." beside a cut link, a full region or an expiring certificate
+
+**Found by** model-run tests of the views and of the runbook.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A cut link with a detour | Only usable links were examined | A link that has worked and is down is a problem, unless the policy drains it, or a split or dead relays explain it |
+| A full region with a capacity of 20,000 | The views showed the ceiling `capacity_callers`, and admission used the CPU's capacity | The views and the metric show the lower one, in callers like the relay's present ones. `spare_callers` comes from the function that placement uses, and a region without two is a problem |
+| A certificate of TURN with two days left | It was not in the relay's inventory | It is reported, also after a reload, and lowers the metric of the existing alert. `/readyz` ignores it |
+
+**Tests.** `MeshProblemTest`.
+
+**Cost.** `status` exits with 1 in more states, so a procedure that waits for it also waits for a cut or full link. An idle relay's capacity is in audio callers, so it falls with its first video call.

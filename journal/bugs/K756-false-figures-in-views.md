@@ -1,0 +1,17 @@
+# K756: the dashboard and Grafana showed false figures, and hid drains
+
+**Found by** model-run tests of the views in Chromium, and of the runbook.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| Grafana counted drained relays as ready | `wovenline_relay_ready` is 0 during a drain, which also corrects installed dashboards | `RelayGroupTest.a_drained_relay_is_not_ready_in_its_metrics` |
+| A link that loses 90% showed 0.0% after each redial | With under five datagrams the loss is unknown (`is_loss_known`). `loss_percent` stays a number, which existing readers need | `IdleTrunkLossTest.NewTrunk...`, `MeshViewTest.LossOfALinkWhose...` |
+| A link with 15% loss left the problems once its calls had left | An idle link's 10% counts if routing's estimate agrees | `MeshProblemTest.LossyLink...` |
+| Shedding was no problem | It is one | `MeshProblemTest.SheddingLinkIsAProblem` |
+| No view named a rule | `/v1/mesh` has `policy_rules`; the dashboard, `status`, `links` and `routes` show drains and denied transit | `DashboardTest.rules_suspect_relays_and_unknown_loss_are_shown` |
+| The tiles ignored a black hole | Suspect relays are counted and listed | The same |
+| "Route delay 0 ms", "0.0 s", "is joining: -", and a record that was promised within 15 s on the wrong node | The texts are corrected | None |
+
+**Cost.** None measured.
+
+**What remains.** A link that loses 75 to 90% is no problem in the second or two after each redial. Not tried: a healthy relay was accused for 2 s after another's black hole had ended, in one run of four.
