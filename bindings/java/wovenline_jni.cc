@@ -65,6 +65,17 @@ void run_callback(void* user_data, Dispatch dispatch) {
   jni->PopLocalFrame(nullptr);
 }
 
+// Returns 0 if the virtual machine has no memory for the message, or cannot run the callback.
+int32_t accept_message(void* user_data, const uint8_t* data, size_t size) {
+  bool is_dispatched = false;
+  run_callback(user_data, [&](JNIEnv* jni, auto call_method) {
+    jbyteArray message = make_byte_array(jni, data, size);
+    is_dispatched = message != nullptr;
+    is_dispatched ? call_method(dispatch_methods.message, message) : jni->ExceptionClear();
+  });
+  return is_dispatched ? 1 : 0;
+}
+
 void set_callbacks(wovenline_options& options) {
   options.on_packet = [](void* user_data, const wovenline_packet* packet) {
     run_callback(user_data, [&](JNIEnv* jni, auto call_method) {
@@ -78,11 +89,6 @@ void set_callbacks(wovenline_options& options) {
       const wovenline_state& state = event->state;
       call_method(dispatch_methods.event, event->type, event->layer, state.status, state.reason, state.target_kbit_s,
                   state.active_layer_mask);
-    });
-  };
-  options.on_message = [](void* user_data, const uint8_t* data, size_t size) {
-    run_callback(user_data, [&](JNIEnv* jni, auto call_method) {
-      call_method(dispatch_methods.message, make_byte_array(jni, data, size));
     });
   };
   options.on_message_result = [](void* user_data, uint64_t message_id, wovenline_message_outcome outcome) {
@@ -158,7 +164,7 @@ jobjectArray measure_regions(JNIEnv* jni, jclass, jstring probe_list, jstring bi
 }
 
 jlong open_call(JNIEnv* jni, jobject java_call, jstring ticket, jstring bind_ip, jboolean disable_tls,
-                jint log_level_index) {
+                jint log_level_index, jboolean accepts_messages) {
   const JavaText ticket_text(jni, ticket);
   const JavaText bind_ip_text(jni, bind_ip);
   auto* binding = new Binding{jni->NewGlobalRef(java_call), nullptr};
@@ -170,6 +176,7 @@ jlong open_call(JNIEnv* jni, jobject java_call, jstring ticket, jstring bind_ip,
   options.log_level = static_cast<wovenline_log_level>(WOVENLINE_LOG_ERROR + log_level_index);
   options.user_data = binding->java_call;
   set_callbacks(options);
+  if (accepts_messages) options.accept_message = accept_message;
   if (check_result(jni, wovenline_open_call(&options, &binding->call))) return reinterpret_cast<jlong>(binding);
   jni->DeleteGlobalRef(binding->java_call);
   delete binding;
@@ -267,7 +274,7 @@ bool bind_call_class(JNIEnv* jni) {
   const JNINativeMethod methods[] = {
       describe_method("nativeMeasureRegions", "(Ljava/lang/String;Ljava/lang/String;)[Lcom/wovenline/Region;",
                       measure_regions),
-      describe_method("nativeOpenCall", "(Ljava/lang/String;Ljava/lang/String;ZI)J", open_call),
+      describe_method("nativeOpenCall", "(Ljava/lang/String;Ljava/lang/String;ZIZ)J", open_call),
       describe_method("nativeCloseCall", "(J)Lcom/wovenline/Statistics;", close_call),
       describe_method("nativeSendFrame", "(JI[[BZ)Z", send_frame),
       describe_method("nativeSendMessage", "(J[B)J", send_message),

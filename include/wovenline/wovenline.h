@@ -242,6 +242,10 @@ typedef struct wovenline_options {
    * in canonical form, or NULL. It is called from any function of the call or its thread, first from
    * wovenline_open_call. It must neither close the socket nor call into the library. */
   void (*configure_socket)(void* user_data, int socket, const char* bind_ip);
+
+  /* Replaces on_message for a receiver that can fail to take a message, as a binding that must allocate a copy. It
+   * returns 1 if it has taken the message. After 0, the message stays unconfirmed and is offered again 100 ms later. */
+  int32_t (*accept_message)(void* user_data, const uint8_t* data, size_t size);
 } wovenline_options;
 
 typedef struct wovenline_region {

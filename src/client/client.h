@@ -47,6 +47,8 @@ class Client {
 
   // bytes has 1 to kMaxDataMessageSize bytes. Returns nullopt if too many messages await their result.
   std::optional<DataMessageId> send_message(Instant now, Bytes bytes);
+  // Both return the peer's next message. Only pop_message removes it, and confirms it to the peer.
+  std::optional<ByteVector> peek_message();
   std::optional<ByteVector> pop_message();
   std::optional<MessageResult> pop_message_result();
   bool has_message_result() const;

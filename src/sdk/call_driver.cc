@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kMaxTimeout = 1s;
 // Bounds one process_io, so that a flood cannot starve the application's loop or the timers.
 constexpr int kMaxBatchesPerPass = 16;
+// In a call that has ended, a callback that sends its message again produces the next result at once.
+constexpr int kMaxResultsPerPass = 256;
+// A failed allocation can cost a full garbage collection.
+constexpr Duration kMessageRetryInterval = 100ms;
 // Longer than any timeout of a call that is not idle.
 constexpr Duration kMinLongSleepTime = 50ms;
 // Half an audio packet interval.
@@ -127,7 +131,7 @@ ClientConfig CallDriver::make_client_config() {
       options_.on_discarded_packet(options_.user_data, &packet);
     };
   }
-  config.accepts_messages = options_.on_message != nullptr;
+  config.accepts_messages = options_.on_message != nullptr || options_.accept_message != nullptr;
   return config;
 }
 
@@ -232,6 +236,7 @@ wovenline_statistics CallDriver::close_call() {
   const Instant now = read_clock();
   const Duration clock_offset = now - read_unslewed_clock();
   registration_.save_policer(client_.get_policer(), clock_offset);
+  if (is_in_callback() && std::exchange(has_offered_message_, false)) client_.pop_message();
   client_.close_call(now, sockets_);
   const bool is_finished = client_.poll_close(now, sockets_) == kNever;
   sockets_.flush_datagrams();
@@ -332,6 +337,7 @@ void CallDriver::process_io() {
     if (is_closed_) return;
   }
   deliver_messages(lock);
+  deliver_message_results(lock);
   if (is_closed_) return;
   poll_client();
   deliver_log_records(lock);
@@ -370,16 +376,38 @@ void CallDriver::deliver_packets(std::unique_lock<std::mutex>& lock) {
 }
 
 void CallDriver::deliver_messages(std::unique_lock<std::mutex>& lock) {
-  static_assert(WOVENLINE_MESSAGE_UNKNOWN == static_cast<int>(MessageOutcome::kUnknown));
+  if (message_retry_time_ != kNever && read_clock() < message_retry_time_) return;
+  message_retry_time_ = kNever;
   while (!is_closed_) {
-    const std::optional<ByteVector> message = client_.pop_message();
-    const std::optional<MessageResult> result = message ? std::nullopt : client_.pop_message_result();
-    if (!message && !result) return;
+    const std::optional<ByteVector> message = client_.peek_message();
+    if (!message) return;
+    has_offered_message_ = true;
     lock.unlock();
-    if (message) options_.on_message(options_.user_data, message->data(), message->size());
-    if (result && options_.on_message_result != nullptr)
-      options_.on_message_result(options_.user_data, result->id,
-                                 static_cast<wovenline_message_outcome>(result->outcome));
+    bool is_accepted = true;
+    if (options_.accept_message != nullptr) {
+      is_accepted = options_.accept_message(options_.user_data, message->data(), message->size()) != 0;
+    } else {
+      options_.on_message(options_.user_data, message->data(), message->size());
+    }
+    lock.lock();
+    // The callback has closed the call, which has confirmed the message.
+    if (!std::exchange(has_offered_message_, false)) return;
+    if (!is_accepted) {
+      message_retry_time_ = read_clock() + kMessageRetryInterval;
+      return;
+    }
+    client_.pop_message();
+  }
+}
+
+void CallDriver::deliver_message_results(std::unique_lock<std::mutex>& lock) {
+  static_assert(WOVENLINE_MESSAGE_UNKNOWN == static_cast<int>(MessageOutcome::kUnknown));
+  for (int result_index = 0; result_index < kMaxResultsPerPass && !is_closed_; ++result_index) {
+    const std::optional<MessageResult> result = client_.pop_message_result();
+    if (!result) return;
+    if (options_.on_message_result == nullptr) continue;
+    lock.unlock();
+    options_.on_message_result(options_.user_data, result->id, static_cast<wovenline_message_outcome>(result->outcome));
     lock.lock();
   }
 }
@@ -421,7 +449,7 @@ void CallDriver::poll_client() {
   if (options_.read_utc_us != nullptr) sample_application_clock();
   const Instant now = read_clock();
   try {
-    next_timeout_ = std::min(client_.poll(now, sockets_), now + kMaxTimeout);
+    next_timeout_ = std::min({client_.poll(now, sockets_), message_retry_time_, now + kMaxTimeout});
   } catch (const std::exception&) {
     // The thread's batch must not keep a reference to this call's socket.
     sockets_.flush_datagrams();

@@ -57,6 +57,7 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   NetworkId check_network_id(uint32_t network_id) const;
   void deliver_packets(std::unique_lock<std::mutex>& lock);
   void deliver_messages(std::unique_lock<std::mutex>& lock);
+  void deliver_message_results(std::unique_lock<std::mutex>& lock);
   void deliver_events(std::unique_lock<std::mutex>& lock);
   void deliver_log_records(std::unique_lock<std::mutex>& lock);
   // These four need the lock.
@@ -88,6 +89,10 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   std::vector<Bytes> frame_payloads_;
   std::deque<wovenline_event> pending_events_;
   Instant next_timeout_;
+  // Set while accept_message has deferred a message.
+  Instant message_retry_time_ = kNever;
+  // A callback has the client's next message, which is not confirmed yet.
+  bool has_offered_message_ = false;
   Instant next_clock_sample_time_ = kDistantPast;
   // Negated, so that each minimum gives the longest delay. See Client::set_max_local_delay.
   RecentMinimum negated_send_delay_;

@@ -6,11 +6,12 @@ The calls of the CI stages of those names. It needs what those stages have built
 import ctypes
 import os
 import subprocess
+import time
 import unittest
 import wave
 from pathlib import Path
 
-from call_test_case import CallTestCase
+from call_test_case import NATIVE_CALLER, CallTestCase
 from process_test_case import BUILD_DIRECTORY, TIMEOUT_S
 
 MAX_LIBRARY_SIZE = 1 << 20
@@ -115,11 +116,35 @@ class Windows(CrossBuildTests, CallTestCase):
 
 
 class Java(CallTestCase):
-    def test_call(self):
+    def make_command(self, source_name, *options):
         directory = BUILD_DIRECTORY / "java/binding"
-        self.check_whole_call(["java", "-enableassertions", "-Xcheck:jni", f"-Djava.library.path={directory}",
-                               "-classpath", directory / "wovenline.jar",
-                               Path(__file__).resolve().with_name("TestCaller.java")])
+        return ["java", "-enableassertions", "-Xcheck:jni", *options, f"-Djava.library.path={directory}",
+                "-classpath", directory / "wovenline.jar", Path(__file__).resolve().with_name(source_name)]
+
+    def start_message_receiver(self, mode):
+        self.start_cluster()
+        command = self.make_command("MessageReceiver.java", "-Xmx48m", "-XX:+UseSerialGC")
+        receiver = self.start_caller([*command, mode], 0)
+        receiver.wait_for_value("ready", "")
+        return self.start_caller([NATIVE_CALLER], 1), receiver
+
+    def test_listener_without_on_message_refuses_messages(self):
+        sender, _ = self.start_message_receiver("default_listener")
+        sender.send_line("send_message", "text")
+        self.assertEqual(sender.wait_for_value("result", ""), "1 1")
+
+    def test_message_waits_while_the_heap_is_full(self):
+        sender, receiver = self.start_message_receiver("full_heap")
+        sender.send_line("send_message", "m" * 4000)
+        sender.wait_for_value("status", "^(connected|degraded)")
+        time.sleep(3)
+        self.assertEqual(sender.list_values("result"), [])
+        receiver.send_line("free")
+        self.assertEqual(sender.wait_for_value("result", ""), "1 0")
+        self.assertEqual(receiver.wait_for_value("message_size", ""), "4000")
+
+    def test_call(self):
+        self.check_whole_call(self.make_command("TestCaller.java"))
         self.assertEqual(self.caller.list_values("uncaught"), ["java.lang.RuntimeException: from a callback"])
         self.assertEqual([line for line in self.caller.lines if line[0].startswith("WARNING")], [])
 

@@ -17,6 +17,10 @@ void MessageChannel::abandon_all_messages() {
   if (sender_) sender_->abandon_all_messages();
 }
 
+std::optional<ByteVector> MessageChannel::peek_message() {
+  return peers_.empty() ? std::nullopt : peers_.back().receiver.peek_message();
+}
+
 std::optional<ByteVector> MessageChannel::pop_message() {
   return peers_.empty() ? std::nullopt : peers_.back().receiver.pop_message();
 }

@@ -20,6 +20,8 @@ class MessageChannel {
   std::optional<MessageResult> pop_result() { return sender_ ? sender_->pop_result() : std::nullopt; }
   bool has_result() const { return sender_ && sender_->has_result(); }
   void abandon_all_messages();
+  // See MessageReceiver for both.
+  std::optional<ByteVector> peek_message();
   std::optional<ByteVector> pop_message();
 
   // Names the peer's current instance. Nothing is sent before the first call.

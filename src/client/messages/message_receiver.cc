@@ -14,17 +14,35 @@ void MessageReceiver::add_segment(DataSegment segment) {
   if (number >= next_number_ && number - next_number_ < kDataWindowSize) segments_.emplace(number, std::move(segment));
 }
 
-std::optional<ByteVector> MessageReceiver::pop_message() {
+std::optional<ByteVector> MessageReceiver::peek_message() {
   while (!segments_.empty() && segments_.begin()->first == next_number_) {
-    const DataSegment segment = std::move(segments_.extract(segments_.begin()).mapped());
+    const DataSegment& segment = segments_.begin()->second;
     // Only a faulty sender exceeds the limit, and its messages stop here.
     if (partial_message_.size() + segment.bytes.size() > kMaxDataMessageSize) return std::nullopt;
+    if (segment.ends_message) {
+      ByteVector message = partial_message_;
+      message.insert(message.end(), segment.bytes.begin(), segment.bytes.end());
+      return message;
+    }
     partial_message_.insert(partial_message_.end(), segment.bytes.begin(), segment.bytes.end());
-    ++next_number_;
-    is_acknowledgement_due_ = true;
-    if (segment.ends_message) return std::exchange(partial_message_, {});
+    remove_first_segment();
   }
   return std::nullopt;
+}
+
+std::optional<ByteVector> MessageReceiver::pop_message() {
+  std::optional<ByteVector> message = peek_message();
+  if (message) {
+    partial_message_ = ByteVector();
+    remove_first_segment();
+  }
+  return message;
+}
+
+void MessageReceiver::remove_first_segment() {
+  segments_.erase(segments_.begin());
+  ++next_number_;
+  is_acknowledgement_due_ = true;
 }
 
 std::optional<DataAcknowledgement> MessageReceiver::poll_acknowledgement() {

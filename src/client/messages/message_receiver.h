@@ -10,12 +10,16 @@ namespace wovenline {
 class MessageReceiver {
  public:
   void add_segment(DataSegment segment);
+  // Returns a copy of the next message, which stays unacknowledged.
+  std::optional<ByteVector> peek_message();
   // The last segment of a message is acknowledged only after this has returned it.
   std::optional<ByteVector> pop_message();
   // Returns an acknowledgement if a segment has arrived or a message has been taken since the last one.
   std::optional<DataAcknowledgement> poll_acknowledgement();
 
  private:
+  void remove_first_segment();
+
   // The sender has abandoned all earlier segments, including any in partial_message_.
   uint32_t start_number_ = 0;
   uint32_t next_number_ = 0;

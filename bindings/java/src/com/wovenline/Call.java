@@ -20,6 +20,8 @@ public final class Call implements AutoCloseable {
   }
 
   private static final Layer[] LAYERS = Layer.values();
+  // values() allocates, so it would lose a result while the heap is full.
+  private static final CallListener.MessageOutcome[] MESSAGE_OUTCOMES = CallListener.MessageOutcome.values();
   // The values of wovenline_event_type.
   private static final int EVENT_STATUS = 0;
   private static final int EVENT_TARGET = 1;
@@ -40,7 +42,8 @@ public final class Call implements AutoCloseable {
     this.listener = Objects.requireNonNull(listener, "listener is null");
     handleLock.writeLock().lock();
     try {
-      nativeHandle = nativeOpenCall(ticket, options.bindIp, options.disableTls, options.logLevel.ordinal());
+      nativeHandle = nativeOpenCall(
+          ticket, options.bindIp, options.disableTls, options.logLevel.ordinal(), overridesOnMessage(listener));
     } finally {
       handleLock.writeLock().unlock();
     }
@@ -112,6 +115,15 @@ public final class Call implements AutoCloseable {
     return queryHandle(Call::nativeGetStatistics, null);
   }
 
+  private static boolean overridesOnMessage(CallListener listener) {
+    try {
+      Class<?> type = listener.getClass().getMethod("onMessage", Call.class, byte[].class).getDeclaringClass();
+      return type != CallListener.class;
+    } catch (NoSuchMethodException error) {
+      throw new IllegalStateException("CallListener.onMessage was renamed; apply proguard-rules.pro", error);
+    }
+  }
+
   private <T> T queryHandle(LongFunction<T> query, T closedResult) {
     handleLock.readLock().lock();
     try {
@@ -145,7 +157,7 @@ public final class Call implements AutoCloseable {
   }
 
   private void dispatchMessageResult(long messageId, int outcome) {
-    listener.onMessageResult(this, messageId, CallListener.MessageOutcome.values()[outcome]);
+    listener.onMessageResult(this, messageId, MESSAGE_OUTCOMES[outcome]);
   }
 
   private void dispatchLog(int levelIndex, String message) {
@@ -162,7 +174,8 @@ public final class Call implements AutoCloseable {
   }
 
   private static native Region[] nativeMeasureRegions(String probeList, String bindIp);
-  private native long nativeOpenCall(String ticket, String bindIp, boolean disableTls, int logLevelIndex);
+  private native long nativeOpenCall(
+      String ticket, String bindIp, boolean disableTls, int logLevelIndex, boolean acceptsMessages);
   private static native Statistics nativeCloseCall(long handle);
   private static native boolean nativeSendFrame(long handle, int layer, byte[][] packets, boolean isKeyFrame);
   private static native long nativeSendMessage(long handle, byte[] message);

@@ -28,6 +28,7 @@ public interface CallListener {
 
   default void onKeyFrameRequest(Call call, Layer layer) {}
 
+  /** Without an override, the sender gets NOT_DELIVERED. While the heap has no room for a message, it waits. */
   default void onMessage(Call call, byte[] message) {}
 
   default void onMessageResult(Call call, long messageId, MessageOutcome outcome) {}
