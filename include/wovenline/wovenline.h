@@ -240,7 +240,8 @@ typedef struct wovenline_options {
 
   /* Sees each new socket before it sends, as for Android's Network.bindSocket. bind_ip is that of the socket's network
    * in canonical form, or NULL. It is called from any function of the call or its thread, first from
-   * wovenline_open_call. It must neither close the socket nor call into the library. */
+   * wovenline_open_call. It must neither close the socket nor call into the library. Each new network also passes it up
+   * to 10 spare sockets, which stay open, because a hang-up may need sockets after the close. */
   void (*configure_socket)(void* user_data, int socket, const char* bind_ip);
 
   /* Replaces on_message for a receiver that can fail to take a message, as a binding that must allocate a copy. It
@@ -300,7 +301,8 @@ WOVENLINE_API wovenline_result wovenline_add_network(wovenline_call* call, const
                                                      uint32_t* network_id);
 WOVENLINE_API wovenline_result wovenline_set_network_metered(wovenline_call* call, uint32_t network_id,
                                                              int32_t is_metered);
-/* Moves the call to another network without loss. The sockets are closed, and network_id becomes invalid, 2 s later. */
+/* Moves the call to another network without loss. The sockets are closed, and network_id becomes invalid, 2 s later.
+ * Those of the last network stay open until another is added, and carry nothing but a hang-up. */
 WOVENLINE_API wovenline_result wovenline_remove_network(wovenline_call* call, uint32_t network_id);
 WOVENLINE_API wovenline_result wovenline_get_network_statistics(wovenline_call* call, uint32_t network_id,
                                                                 wovenline_network_statistics* statistics);

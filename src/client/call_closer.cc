@@ -31,8 +31,13 @@ void CallCloser::close_call(DatagramSink& sink) {
   is_hang_up_ = true;
   if (context_.dials_for_close) {
     redial_time_ = close_deadline_;
-    close_deadline_ = close_time_ + kHangUpTimeout;
+  } else if (!attachments_.get_ticket_rejection()) {
+    // There is no session to return to, so a running dial is the first attempt of update_redial.
+    context_.dials_for_close = true;
+    redial_count_ = attachments_.empty() ? 0 : 1;
+    redial_time_ = attachments_.empty() ? close_time_ : close_time_ + kRedialDuration;
   }
+  if (context_.dials_for_close) close_deadline_ = close_time_ + kHangUpTimeout;
   // The process may end at once, so the copies do not wait for the time for which a link defers or paces them.
   for (int copy_index = 0; copy_index < kCloseCopyCount; ++copy_index) {
     send_close_messages(close_time_, sink);

@@ -13,8 +13,9 @@ class CallCloser {
   // See Client for both.
   void close_call(DatagramSink& sink);
   Instant poll_close(DatagramSink& sink);
-  // The call is deleted, or this instance is replaced.
+  // The call is deleted, or this instance is replaced. The peer gets no hang-up.
   void stop_instance(InstanceEnd end);
+  bool is_hang_up() const { return is_hang_up_; }
   InstanceEnd get_end() const { return end_; }
   void record_confirmation() { close_deadline_ = kDistantPast; }
   void remove_connections() {

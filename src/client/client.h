@@ -69,6 +69,10 @@ class Client {
   void set_max_local_delay(Duration delay);
   // Tells the peer and the relays, with several copies. Only receive_datagram and poll_close may follow.
   void close_call(Instant now, DatagramSink& sink);
+  // In place of close_call, if the participant has opened the call again. Only the relays are told, by poll_close.
+  void close_as_replaced(Instant now);
+  // Whether close_call has ended this instance, so that poll_close sends a hang-up.
+  bool is_hanging_up() const;
   // Repeats that, and after kCloseTimeout redials at growing intervals. Returns the next timeout, or kNever once a
   // relay has confirmed or an hour has passed.
   Instant poll_close(Instant now, DatagramSink& sink);

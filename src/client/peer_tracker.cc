@@ -93,12 +93,14 @@ void PeerTracker::record_location(const CallerLocation& location) {
   const InstanceTime time = location.get_time(context_.now);
   const bool is_heard_instance = location.instance_id == report_epoch_;
   if (!location.hang_up) {
+    if (time.is_after(presence_time_)) presence_time_ = time;
     // Otherwise the call is closed until the next instance is heard, so that the time between them is no loss.
     if (is_close_of_other_epoch_ && close_location_time_ && time.is_after(*close_location_time_)) {
       close_location_time_.reset();
       report_.closed = false;
     }
-  } else if (is_heard_instance || (time.is_after(location_time_) && time.is_after(last_send_time_))) {
+  } else if (is_heard_instance ||
+             (time.is_after(location_time_) && time.is_after(presence_time_) && time.is_after(last_send_time_))) {
     is_close_of_other_epoch_ = !is_heard_instance && (!report_.closed || is_close_of_other_epoch_);
     close_location_time_ = time;
     report_.closed = has_received_from_peer();

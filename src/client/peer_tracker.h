@@ -40,6 +40,8 @@ class PeerTracker {
   // Whether the relays report a close of a peer that this caller has never heard. It may have opened the call again
   // beyond a partition.
   bool has_unheard_close() const { return close_location_time_ && !has_received_from_peer(); }
+  // Whether the relays report another instance that was in the call after the close that they report.
+  bool is_close_superseded() const { return close_location_time_ && presence_time_.is_after(*close_location_time_); }
   // The peer's view of this caller, once it has had time to hear it.
   Reception get_peer_reception() const;
   // What the peer lacks of this caller's audio; null unless a fresh report says so.
@@ -76,6 +78,8 @@ class PeerTracker {
   const CallContext& context_;
   AttachmentList relays_;
   InstanceTime location_time_;
+  // Of the newest location that is no close. Unlike location_time_, it includes the withdrawal of a close.
+  InstanceTime presence_time_;
   PeerReport report_;
   // Set while the peer's newest location is a close.
   std::optional<InstanceTime> close_location_time_;

@@ -2,7 +2,7 @@ find_package(OpenSSL 3 REQUIRED)
 wovenline_add_library(net wovenline_common OpenSSL::SSL Threads::Threads)
 
 # The other files of this directory need Linux.
-set(portable_sources socket_calls.cc tls_stream.cc tls_transport.cc platform/portable_poller.cc
+set(portable_sources socket_calls.cc socket_source.cc tls_stream.cc tls_transport.cc platform/portable_poller.cc
                      platform/portable_udp_port.cc)
 list(TRANSFORM portable_sources PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 set_property(TARGET wovenline_net PROPERTY PORTABLE_SOURCES ${portable_sources})

@@ -81,8 +81,8 @@ SSL_CTX* get_context(TlsEndpoint endpoint) {
 }  // namespace
 
 // OpenSSL works on memory BIOs here, because its socket BIO would raise SIGPIPE in the application.
-TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller)
-    : socket_(std::move(socket)), session_(SSL_new(get_context(endpoint)), SSL_free) {
+TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller, SocketSource* socket_source)
+    : socket_(std::move(socket)), socket_source_(socket_source), session_(SSL_new(get_context(endpoint)), SSL_free) {
   if (!session_) throw std::bad_alloc();
   SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   endpoint == TlsEndpoint::kServer ? SSL_set_accept_state(session_.get()) : SSL_set_connect_state(session_.get());
@@ -92,7 +92,10 @@ TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller
 }
 
 // Closing alone would leave it registered if the application has forked.
-TlsStream::~TlsStream() { set_poller(nullptr); }
+TlsStream::~TlsStream() {
+  set_poller(nullptr);
+  if (socket_source_ != nullptr) socket_source_->release_socket(std::move(socket_));
+}
 
 void TlsStream::set_poller(Poller* poller) {
   if (poller_ != nullptr) poller_->remove_fd(get_fd());

@@ -10,6 +10,7 @@
 
 #include "common/datagram.h"
 #include "net/poller.h"
+#include "net/socket_source.h"
 
 struct ssl_st;
 
@@ -25,8 +26,8 @@ class TlsStream {
   using DatagramHandler = std::function<void(MutableBytes datagram, Transport transport)>;
 
   // socket is non-blocking, and connected or still connecting. It is in poller, with its file descriptor as the token,
-  // until the destructor.
-  TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller);
+  // until the destructor, which releases it to socket_source unless that is null.
+  TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller, SocketSource* socket_source = nullptr);
   ~TlsStream();
 
   int get_fd() const { return socket_.get(); }
@@ -73,6 +74,7 @@ class TlsStream {
   bool is_waiting_for_input(int result) const;
 
   FileDescriptor socket_;
+  SocketSource* socket_source_;
   Poller* poller_ = nullptr;
   bool is_input_suspended_ = false;
   bool watches_output_ = false;

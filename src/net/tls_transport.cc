@@ -348,7 +348,7 @@ void TlsTransport::check_main_streams(Instant now) {
     schedule_next_dial(peer, now + 2 * round_trip_time.value_or(kMinDialInterval) + kMinDialInterval);
     peer.redial_time = now + kUnansweredDialInterval + round_trip_time.value_or(0ms);
     paths_by_token_[socket.get()] = path;
-    peer.replacement = std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_);
+    peer.replacement = std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_, config_.socket_source);
     peer.replacement->flush_output();
   }
 }
@@ -398,18 +398,17 @@ int TlsTransport::choose_segment_size(const NetworkPath& path) {
 
 FileDescriptor TlsTransport::connect_socket(const NetworkPath& path) {
   const int family = get_family(path.remote.ip);
-  FileDescriptor socket = open_socket(family, SOCK_STREAM);
+  SocketSource default_source;
+  SocketSource& source = config_.socket_source != nullptr ? *config_.socket_source : default_source;
+  FileDescriptor socket = source.take_socket(family, SOCK_STREAM);
   if (!socket.is_open()) return {};
-  if (config_.configure_socket) config_.configure_socket(socket.get());
-  if (config_.bind_ip) {
-    const KernelAddress local_address = to_kernel_address({*config_.bind_ip}, family);
-    if (bind(socket.get(), &local_address.generic, local_address.get_size()) != 0) return {};
-  }
   const KernelAddress address = to_kernel_address(path.remote, family);
   set_max_segment_size(socket.get(), choose_segment_size(path));
-  if (connect(socket.get(), &address.generic, address.get_size()) != 0 && !has_socket_error(kErrorConnectPending))
-    return {};
-  return socket;
+  if ((!config_.bind_ip || source.bind_to_ip(socket.get(), *config_.bind_ip)) &&
+      (connect(socket.get(), &address.generic, address.get_size()) == 0 || has_socket_error(kErrorConnectPending)))
+    return socket;
+  source.release_socket(std::move(socket));
+  return {};
 }
 
 void TlsTransport::send_preface(const NetworkPath& path) {
@@ -433,7 +432,7 @@ TlsTransport::Peer& TlsTransport::add_peer(Instant now, const SocketAddress& rem
 }
 
 void TlsTransport::open_stream(const NetworkPath& path, FileDescriptor socket) {
-  insert_stream(path, std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_));
+  insert_stream(path, std::make_unique<TlsStream>(std::move(socket), config_.endpoint, poller_, config_.socket_source));
 }
 
 void TlsTransport::insert_stream(const NetworkPath& path, std::unique_ptr<TlsStream> stream) {

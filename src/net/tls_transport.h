@@ -36,8 +36,8 @@ struct TlsTransportConfig {
   TlsEndpoint endpoint = TlsEndpoint::kClient;
   // A client's source address.
   std::optional<IpAddress> bind_ip;
-  // Sees each socket of a client before it connects.
-  std::function<void(int fd)> configure_socket;
+  // Gives a client's sockets, unless it is null. It outlives the transport.
+  SocketSource* socket_source = nullptr;
   // The rate of a client's audio, by which it sizes its segments.
   uint32_t audio_kbit_s = 0;
   // A stream is closed when either direction has carried no datagram for this long.

@@ -32,7 +32,13 @@ std::optional<CallerLocation> LocationStore::exchange_locations(Instant now, Cal
   const ParticipantKey key{call_id, participant};
   const InstanceTime time = location.get_time(now);
   if (const StoredLocation* stored = shard.find_location(key); stored == nullptr || time.is_after(stored->time)) {
-    (location.hang_up ? shard.locations : shard.final_locations).erase_entry(key);
+    if (location.hang_up) {
+      shard.locations.erase_entry(key);
+    } else if (stored != nullptr && stored->location.hang_up) {
+      // Other relays may still answer with the close, so its withdrawal lasts as long as it would have.
+      const CallerLocation withdrawal{.uptime_ms = location.uptime_ms, .instance_id = location.instance_id};
+      shard.final_locations.insert_entry(now, key, {withdrawal, time});
+    }
     (location.hang_up ? shard.final_locations : shard.locations).insert_entry(now, key, {location, time});
   }
   const StoredLocation* peer = shard.find_location({call_id, participant ^ 1});
@@ -47,7 +53,7 @@ std::optional<InstanceId> LocationStore::find_closed_instance(CallId call_id, Pa
   Shard& shard = shards_[call_id % shards_.size()];
   const std::scoped_lock lock(shard.mutex);
   const StoredLocation* close = shard.final_locations.find_entry({call_id, participant});
-  return close != nullptr ? std::optional(close->location.instance_id) : std::nullopt;
+  return close != nullptr && close->location.hang_up ? std::optional(close->location.instance_id) : std::nullopt;
 }
 
 }  // namespace wovenline

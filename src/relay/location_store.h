@@ -33,7 +33,7 @@ class LocationStore {
 
     std::mutex mutex;
     ExpiringTable<ParticipantKey, StoredLocation> locations;
-    // Of callers that have closed the call. No key is in both tables.
+    // The closes of callers, and the withdrawals of those. An entry in locations takes precedence.
     ExpiringTable<ParticipantKey, StoredLocation> final_locations;
   };
 

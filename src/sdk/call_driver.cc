@@ -111,11 +111,13 @@ Instant CallDriver::read_clock() const {
 }
 
 CallSocketsConfig CallDriver::make_sockets_config(const Ticket& ticket) {
-  const auto configure_socket = [this](int fd, const std::optional<IpAddress>& bind_ip) {
-    if (options_.configure_socket == nullptr || is_closed_) return;
-    options_.configure_socket(options_.user_data, fd, bind_ip ? bind_ip->to_string().c_str() : nullptr);
-  };
-  return {options_.disable_tls == 0, ticket.rates_kbit_s[to_index(Layer::kAudio)], configure_socket};
+  CallSocketsConfig config{options_.disable_tls == 0, ticket.rates_kbit_s[to_index(Layer::kAudio)]};
+  if (options_.configure_socket != nullptr) {
+    config.configure_socket = [this](int fd, const std::optional<IpAddress>& bind_ip) {
+      options_.configure_socket(options_.user_data, fd, bind_ip ? bind_ip->to_string().c_str() : nullptr);
+    };
+  }
+  return config;
 }
 
 ClientConfig CallDriver::make_client_config() {
@@ -152,7 +154,7 @@ NetworkId CallDriver::add_network(const IpAddress& bind_ip, bool is_metered) {
   if (sockets_.get_network_count() == WOVENLINE_MAX_NETWORK_COUNT)
     throw std::invalid_argument("a call has at most " + std::to_string(WOVENLINE_MAX_NETWORK_COUNT) + " networks");
   NetworkId id = last_network_id_ + 1;
-  while (sockets_.has_network(id)) ++id;
+  while (sockets_.has_network(id) || id == sockets_.get_retained_network()) ++id;
   sockets_.add_network(id, bind_ip);
   last_network_id_ = id;
   client_.set_network(id, make_network_config(id, is_metered));
@@ -227,6 +229,7 @@ wovenline_statistics CallDriver::close_call() {
   {
     const std::scoped_lock lock(mutex_);
     is_closed_ = true;
+    sockets_.stop_configuring();
     if (wake_timer_) wake_timer_->set_timeout(Duration::zero());
   }
   if (thread_.joinable()) release_thread();
@@ -237,7 +240,14 @@ wovenline_statistics CallDriver::close_call() {
   const Duration clock_offset = now - read_unslewed_clock();
   registration_.save_policer(client_.get_policer(), clock_offset);
   if (is_in_callback() && std::exchange(has_offered_message_, false)) client_.pop_message();
-  client_.close_call(now, sockets_);
+  if (registration_.has_open_successor()) {
+    client_.close_as_replaced(now);
+  } else {
+    // The application may have removed its last network during an outage.
+    if (const std::optional<NetworkId> id = sockets_.get_retained_network())
+      client_.set_network(*id, make_network_config(*id, false));
+    client_.close_call(now, sockets_);
+  }
   const bool is_finished = client_.poll_close(now, sockets_) == kNever;
   sockets_.flush_datagrams();
   if (is_finished) return statistics;
@@ -260,7 +270,7 @@ void CallDriver::finish_close(Duration clock_offset) {
     while (OpenSslUser::is_available()) {
       // The close stays pending, because the successor may be closed before it reaches a relay.
       DiscardingSink discarding_sink;
-      const bool is_withheld = registration_.has_open_successor();
+      const bool is_withheld = client_.is_hanging_up() && registration_.has_open_successor();
       // TCP would deliver the earlier copies after the outage.
       if (is_withheld) sockets_.abort_stalled_streams();
       DatagramSink& sink = is_withheld ? static_cast<DatagramSink&>(discarding_sink) : sockets_;

@@ -6,6 +6,9 @@
 namespace wovenline {
 namespace {
 
+// A stream and its replacement, to a primary and a standby.
+constexpr int kSpareTcpSocketCount = 4;
+
 // A preemption between the readings raises the result.
 Duration read_wall_clock_offset() {
   const Instant boot_time = read_boot_clock();
@@ -20,13 +23,14 @@ CallSockets::Network::Network(const std::optional<IpAddress>& bind_ip, const Cal
     : udp_ip(bind_ip ? *bind_ip : choose_wildcard_ip()),
       configure_socket([bind_ip, &config](int fd) {
         if (bind_ip) select_interface(fd, *bind_ip);
-        config.configure_socket(fd, bind_ip);
+        if (config.configure_socket) config.configure_socket(fd, bind_ip);
       }),
+      socket_source(configure_socket),
       tls_transport({.bind_ip = udp_ip.is_unspecified() ? std::nullopt : bind_ip,
-                     .configure_socket = configure_socket,
+                     .socket_source = &socket_source,
                      .audio_kbit_s = config.audio_kbit_s},
                     poller),
-      nat64(bind_ip, configure_socket) {}
+      nat64(bind_ip, socket_source) {}
 
 CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, CallSocketsConfig config, CallLog& log)
     : config_(std::move(config)),
@@ -38,18 +42,46 @@ CallSockets::CallSockets(const std::optional<IpAddress>& bind_ip, CallSocketsCon
 
 void CallSockets::add_network(NetworkId id, const std::optional<IpAddress>& bind_ip) {
   try {
-    open_udp_port(networks_.try_emplace(id, bind_ip, config_, poller_).first->second, 0);
+    Network& network = networks_.try_emplace(id, bind_ip, config_, poller_).first->second;
+    open_udp_port(network, 0);
+    if (config_.configure_socket) reserve_sockets(network);
   } catch (const std::exception&) {
     networks_.erase(id);
     throw;
   }
+  if (const std::optional<NetworkId> retained_id = std::exchange(retained_id_, std::nullopt))
+    erase_network(*retained_id);
   log_.add_record(WOVENLINE_LOG_INFO, "network opened: network_id=" + std::to_string(id));
 }
 
+// At the close, the application may no longer be able to configure a socket for the network.
+void CallSockets::reserve_sockets(Network& network) const {
+  const IpAddress& ip = network.udp_ip;
+  for (const int family : {AF_INET, AF_INET6}) {
+    if (family != get_family(ip) && !ip.is_unspecified()) continue;
+    if (config_.has_tls) network.socket_source.reserve_sockets(family, SOCK_STREAM, kSpareTcpSocketCount);
+    // For the route lookups of Nat64Translator.
+    if (!ip.is_ipv4()) network.socket_source.reserve_sockets(family, SOCK_DGRAM, 1);
+  }
+}
+
+void CallSockets::stop_configuring() {
+  if (!config_.configure_socket) return;
+  for (auto& [id, network] : networks_) network.socket_source.stop_configuring();
+}
+
 void CallSockets::close_network(NetworkId id) {
+  if (networks_.size() == 1) {
+    retained_id_ = id;
+  } else {
+    erase_network(id);
+  }
+  log_.add_record(WOVENLINE_LOG_INFO, "network closed: network_id=" + std::to_string(id));
+}
+
+void CallSockets::erase_network(NetworkId id) {
   for (const auto& ports = networks_.at(id).udp_ports; !ports.empty();) close_udp_port(id, ports.begin()->first);
   networks_.erase(id);
-  log_.add_record(WOVENLINE_LOG_INFO, "network closed: network_id=" + std::to_string(id));
 }
 
 UdpPort& CallSockets::open_udp_port(Network& network, uint8_t port_index) {
@@ -178,10 +210,16 @@ void CallSockets::commit_datagram(const NetworkPath& path, size_t size) {
                    !network.tls_transport.queue_datagram(now, translated, UdpPort::begin_datagram().first(size));
     return;
   }
+  uint8_t port_index = path.port_index;
+  if (!network.socket_source.is_configuring() && !network.udp_ports.contains(port_index)) {
+    // A new port would be unconfigured.
+    if (network.udp_ports.empty()) return;
+    port_index = network.udp_ports.begin()->first;
+  }
   try {
-    UdpPort& port = open_udp_port(network, path.port_index);
+    UdpPort& port = open_udp_port(network, port_index);
     port.commit_datagram(translated, size);
-    close_port_if_defunct(path.network_id, path.port_index, port);
+    close_port_if_defunct(path.network_id, port_index, port);
   } catch (const std::system_error& error) {
     // The network has lost its address, or the process is out of descriptors. The other paths go on.
     ++drop_count_;

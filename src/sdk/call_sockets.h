@@ -20,7 +20,7 @@ struct NetworkBytes {
 struct CallSocketsConfig {
   bool has_tls = true;
   uint32_t audio_kbit_s = 0;
-  // Sees each new socket before it sends, with the bind_ip of its network.
+  // If set, sees each new socket before it sends, with the bind_ip of its network.
   std::function<void(int fd, const std::optional<IpAddress>& bind_ip)> configure_socket;
 };
 
@@ -37,9 +37,13 @@ class CallSockets final : public DatagramSink {
   // Without bind_ip it carries both IP families, or IPv4 alone on a kernel without IPv6. Throws std::system_error if it
   // cannot bind.
   void add_network(NetworkId id, const std::optional<IpAddress>& bind_ip);
+  // The last network is retained for a hang-up, until another is added.
   void close_network(NetworkId id);
+  std::optional<NetworkId> get_retained_network() const { return retained_id_; }
+  // configure_socket is not called again, and only sockets that it has seen are used.
+  void stop_configuring();
   void close_udp_port(NetworkId id, uint8_t port_index);
-  bool has_network(NetworkId id) const { return networks_.contains(id); }
+  bool has_network(NetworkId id) const { return networks_.contains(id) && id != retained_id_; }
   size_t get_network_count() const { return networks_.size(); }
   const NetworkBytes& get_bytes(NetworkId id) const { return networks_.at(id).bytes; }
 
@@ -67,6 +71,7 @@ class CallSockets final : public DatagramSink {
 
     IpAddress udp_ip;
     std::function<void(int fd)> configure_socket;
+    SocketSource socket_source;
     // By port index. Sending opens a missing one.
     std::map<uint8_t, UdpPort> udp_ports;
     TlsTransport tls_transport;
@@ -74,6 +79,8 @@ class CallSockets final : public DatagramSink {
     NetworkBytes bytes;
   };
 
+  void erase_network(NetworkId id);
+  void reserve_sockets(Network& network) const;
   UdpPort& open_udp_port(Network& network, uint8_t port_index);
   void close_port_if_defunct(NetworkId id, uint8_t port_index, const UdpPort& port);
   // Both return whether more may be waiting.
@@ -84,6 +91,7 @@ class CallSockets final : public DatagramSink {
   CallLog& log_;
   Poller poller_;
   std::map<NetworkId, Network> networks_;
+  std::optional<NetworkId> retained_id_;
   // Refused sends, and the receive drops of closed sockets.
   uint64_t drop_count_ = 0;
   // When the sockets were last known to be empty, on the boot clock.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "common/scope_exit.h"
 #include "net/platform/thread.h"
 #include "net/socket_calls.h"
 
@@ -88,14 +89,15 @@ SocketAddress Nat64Translator::translate_source(const SocketAddress& source) con
 // out of file descriptors or memory, or the host has lost bind_ip_.
 std::optional<IpAddress> Nat64Translator::find_source_ip(const SocketAddress& destination) const {
   const int family = get_family(destination.ip);
-  const FileDescriptor probe = open_socket(family, SOCK_DGRAM);
-  if (!probe.is_open() && has_socket_error(kErrorFamilyUnsupported)) return std::nullopt;
+  const bool is_bound = bind_ip_ && !bind_ip_->is_unspecified();
+  if (is_bound && family != get_family(*bind_ip_)) return std::nullopt;
+  FileDescriptor probe = socket_source_->take_socket(family, SOCK_DGRAM);
+  if (!probe.is_open() && socket_source_->is_configuring() && has_socket_error(kErrorFamilyUnsupported))
+    return std::nullopt;
   check_system_call(probe.get(), "cannot open a socket to look up a route");
-  if (bind_ip_ && !bind_ip_->is_unspecified()) {
-    if (family != get_family(*bind_ip_)) return std::nullopt;
-    bind_socket(probe.get(), {*bind_ip_});
-  }
-  configure_socket_(probe.get());
+  const ScopeExit release_probe([&] { socket_source_->release_socket(std::move(probe)); });
+  if (is_bound && !socket_source_->bind_to_ip(probe.get(), *bind_ip_))
+    throw std::system_error(get_system_error(), "cannot bind a socket to look up a route");
   const KernelAddress address = to_kernel_address(destination, family);
   if (connect(probe.get(), &address.generic, address.get_size()) != 0) return std::nullopt;
   return get_bound_address(probe.get()).ip;

@@ -8,6 +8,7 @@
 
 #include "common/address.h"
 #include "common/units.h"
+#include "net/socket_source.h"
 
 namespace wovenline {
 
@@ -28,10 +29,9 @@ std::optional<Nat64Prefix> find_nat64_prefix(const std::vector<IpAddress>& recor
 // Never blocks. One thread at a time uses an instance.
 class Nat64Translator {
  public:
-  // The arguments are those of the call's sockets.
-  explicit Nat64Translator(
-      const std::optional<IpAddress>& bind_ip, std::function<void(int fd)> configure_socket = [](int) {})
-      : bind_ip_(bind_ip), configure_socket_(std::move(configure_socket)) {}
+  // The arguments are those of the call's sockets. socket_source outlives the translator.
+  Nat64Translator(const std::optional<IpAddress>& bind_ip, SocketSource& socket_source)
+      : bind_ip_(bind_ip), socket_source_(&socket_source) {}
 
   // The address to send to: relay itself, unless that is IPv4 and the host has a route only to its IPv6 form.
   SocketAddress translate_destination(Instant now, const SocketAddress& relay);
@@ -52,7 +52,7 @@ class Nat64Translator {
   void collect_lookups();
 
   std::optional<IpAddress> bind_ip_;
-  std::function<void(int fd)> configure_socket_;
+  SocketSource* socket_source_;
   // By the relay's IPv4 address.
   std::map<IpAddress, Destination> destinations_;
   Nat64Prefix prefix_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "mesh/memory_mesh.h"
+#include "relay/location_store.h"
 #include "support/expected_failure.h"
 
 namespace wovenline {
@@ -514,6 +515,75 @@ TEST_F(HangUpAfterLongOutageTest, BacksOffAndStopsAtItsTimeout) {
   }
   EXPECT_GE(now - mesh.get_time(), 59min);
   EXPECT_LT(sink.datagram_count, 2 * (1h / 1s));
+}
+
+// The peer fetches a stored hang-up just before the caller's next instance reaches it. The parameter tells whether the
+// peer has restarted, or returns from an outage.
+class StoredHangUpTest : public HangUpTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(StoredHangUpTest, NeitherEndsAReopenedCallNorAbandonsMessages) {
+  mesh.begin_close(caller);
+  mesh.block_address(peer.address, 3s);
+  if (GetParam()) peer.client.reset();
+  const MemoryMesh::Caller& observer = GetParam() ? mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1})) : peer;
+  observer.client->send_message(mesh.get_time(), ByteVector(10));
+  const MemoryMesh::Caller& reopened = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}), {.accepts_messages = true});
+  mesh.filter = [&, start_time = mesh.get_time() + 750ms](MemoryMesh::Datagram& datagram) {
+    if (datagram.source == reopened.address) datagram.arrival_time = std::max(datagram.arrival_time, start_time);
+    return true;
+  };
+  for (int step = 0; step < 300; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_NE(observer.client->get_status_reason(), StatusReason::kCallEnded) << step;
+  }
+  EXPECT_TRUE(reopened.client->pop_message());
+}
+
+INSTANTIATE_TEST_SUITE_P(OfflineAndRestartedPeer, StoredHangUpTest, testing::Bool());
+
+TEST_F(HangUpTest, IsSentByAnInstanceThatNoRelayHasAnswered) {
+  caller.client.reset();
+  mesh.run_for(1s);
+  MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.begin_close(restarted);
+  mesh.run_for(1500ms);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+  EXPECT_EQ(restarted.client, nullptr);
+}
+
+TEST_F(HangUpTest, EndsTheRingingIfTheCalleeDeclinesOffline) {
+  const MemoryMesh::Caller& ringing = mesh.add_caller(mesh.issue_ticket(6, 0, {1}, {2}));
+  MemoryMesh::Caller& callee = mesh.add_caller(mesh.issue_ticket(6, 1, {2}, {1}));
+  mesh.block_address(callee.address, 1s);
+  mesh.filter = [](const MemoryMesh::Datagram&) { return false; };
+  mesh.begin_close(callee);
+  mesh.block_address(callee.address, 15s);
+  mesh.run_for(12s);
+  EXPECT_EQ(ringing.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+TEST_F(HangUpTest, OfAnInstanceThatNoRelayHasAnsweredDoesNotDisturbARunningOne) {
+  MemoryMesh::Caller& other_device = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.begin_close(other_device);
+  for (int step = 0; step < 300; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_EQ(peer.client->get_status(), CallStatus::kConnected) << step;
+    ASSERT_EQ(caller.client->get_status(), CallStatus::kConnected) << step;
+  }
+  EXPECT_EQ(other_device.client, nullptr);
+}
+
+TEST(LocationStoreTest, WithdrawalOfAHangUpOutlastsTheSuccessorsLocation) {
+  LocationStore store(1);
+  const Instant start_time{1000s};
+  store.exchange_locations(start_time, 5, 0, {.uptime_ms = 9000, .hang_up = HangUp{}, .instance_id = 1});
+  store.exchange_locations(start_time + 1s, 5, 0, {.uptime_ms = 500, .relays = {1}, .instance_id = 2});
+  EXPECT_FALSE(store.find_closed_instance(5, 0));
+  const std::optional<CallerLocation> location = store.exchange_locations(start_time + 2min, 5, 1, {.instance_id = 3});
+  ASSERT_TRUE(location);
+  EXPECT_EQ(location->instance_id, 2);
+  EXPECT_FALSE(location->hang_up);
+  EXPECT_TRUE(location->relays.empty());
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "sdk/recording_caller.h"
 #include "sdk/test_mesh.h"
 #include "support/expected_failure.h"
+#include "support/private_network.h"
 
 namespace wovenline {
 namespace {
@@ -310,6 +311,69 @@ TEST_F(MiddleboxTest, ProcessIoDoesNotWaitForTheConfirmationOfACloseInItsCallbac
     return callback_end_time != kNever;
   }));
   EXPECT_LT(to_seconds(read_boot_clock() - callback_end_time), 1.5);
+}
+
+TEST_F(MiddleboxTest, CloseAfterTheCallIsOpenedAgainSendsNoHangUp) {
+  RecordingCaller caller(tickets[0]);
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  // Without process_io it sends nothing, like an instance whose handshake is still under way.
+  Call reopened({.ticket = encode_ticket(tickets[0]), .use_application_loop = true});
+  caller.call.close_call();
+  const auto is_call_ended = [](const wovenline_event& event) {
+    return event.state.reason == WOVENLINE_REASON_CALL_ENDED;
+  };
+  ASSERT_TRUE(wait_until([&] { return peer.call.get_state().status == WOVENLINE_STATUS_UNREACHABLE; }));
+  EXPECT_FALSE(peer.has_event(is_call_ended));
+  reopened.close_call();
+  EXPECT_TRUE(wait_until([&] { return peer.has_event(is_call_ended); }));
+}
+
+TEST_F(MiddleboxTest, HangUpTakesTheLastNetworkAfterItsRemoval) {
+  RecordingCaller caller(tickets[0]);
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  caller.call.remove_network(0);
+  wovenline_network_statistics statistics{.struct_size = sizeof statistics};
+  ASSERT_TRUE(wait_until(
+      [&] { return wovenline_get_network_statistics(caller.call.get_handle(), 0, &statistics) != WOVENLINE_OK; }));
+  caller.call.close_call();
+  EXPECT_TRUE(wait_until([&] { return peer.call.get_state().reason == WOVENLINE_REASON_CALL_ENDED; }));
+}
+
+// Only marked sockets reach the relay. The outage ends the TLS stream, and more dials than there are spare sockets.
+void expect_hang_up_from_marked_sockets(const std::string& bind_ip) {
+  run_shell_script(
+      "ip rule add pref 1 to 127.0.0.2 fwmark 7 lookup local; ip rule add pref 2 to 127.0.0.2 ipproto tcp prohibit; "
+      "ip rule add pref 3 lookup local; ip rule delete pref 0");
+  TestMesh mesh{{TestRelayOptions{{"127.0.0.1"}, {"127.0.0.2"}}}};
+  const SocketAddress advertised_address = mesh.get_relay(0).contact.addresses[0];
+  const SocketAddress listen_address = make_address("127.0.0.1", advertised_address.port);
+  Middlebox middlebox{advertised_address, listen_address};
+  middlebox.max_datagram_size = 0;
+  std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {0}}});
+  tickets[1].relays[0].addresses = {listen_address};
+  RecordingCaller peer(tickets[1]);
+  std::atomic<bool> is_closed = false;
+  RecordingCaller caller(tickets[0], {.bind_ip = bind_ip, .configure_socket = [&](int fd, std::string_view) {
+                                        EXPECT_FALSE(is_closed);
+                                        set_socket_option(fd, SOL_SOCKET, SO_MARK, 7);
+                                      }});
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  middlebox.drops_tcp = true;
+  ASSERT_TRUE(wait_until([&] { return middlebox.is_dropping_tcp.load(); }));
+  caller.call.close_call();
+  is_closed = true;
+  std::this_thread::sleep_for(5s);
+  ASSERT_NE(peer.call.get_state().reason, WOVENLINE_REASON_CALL_ENDED);
+  middlebox.drops_tcp = false;
+  EXPECT_TRUE(wait_until([&] { return peer.call.get_state().reason == WOVENLINE_REASON_CALL_ENDED; }));
+}
+
+TEST(ConfiguredSocketTest, HangUpOfABoundCallDialsFromConfiguredSockets) {
+  run_in_private_network([] { expect_hang_up_from_marked_sockets("127.0.0.3"); });
+}
+
+TEST(ConfiguredSocketTest, HangUpOfAnUnboundCallDialsFromConfiguredSockets) {
+  run_in_private_network([] { expect_hang_up_from_marked_sockets(""); });
 }
 
 }  // namespace

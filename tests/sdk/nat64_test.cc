@@ -84,7 +84,8 @@ struct Device {
   }
 
   TemporaryDirectory directory;
-  Nat64Translator translator{std::nullopt};
+  SocketSource socket_source;
+  Nat64Translator translator{std::nullopt, socket_source};
 };
 
 TEST(Nat64, LooksUpThePrefixAsSoonAsANetworkComesUp) {
@@ -129,7 +130,7 @@ TEST(Nat64, KeepsItsDestinationWithoutAFreeFileDescriptor) {
 TEST(Nat64, SocketThatIsBoundToIpv4IsNeverTranslated) {
   run_in_private_network([] {
     Device device;
-    device.translator = Nat64Translator(parse_ip("192.0.2.7"));
+    device.translator = Nat64Translator(parse_ip("192.0.2.7"), device.socket_source);
     device.join_nat64_network();
     EXPECT_EQ(device.translate_relay_ip(0s), "198.51.100.1");
   });

@@ -46,6 +46,8 @@ FileDescriptor accept_socket(int listener_fd, sockaddr* address, socklen_t addre
   return adopt_socket(accept(listener_fd, address, &address_size));
 }
 
+bool disconnect_socket(int /*fd*/) { return false; }
+
 void select_interface(int fd, const IpAddress& ip) {
   ifaddrs* interfaces = nullptr;
   if (getifaddrs(&interfaces) != 0) return;

@@ -39,6 +39,11 @@ FileDescriptor accept_socket(int listener_fd, sockaddr* address, socklen_t addre
   return FileDescriptor(accept4(listener_fd, address, &address_size, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
+bool disconnect_socket(int fd) {
+  const sockaddr address{.sa_family = AF_UNSPEC};
+  return connect(fd, &address, sizeof address) == 0;
+}
+
 // Linux routes by the host's rules. Android needs Network.bindSocket, in the application's configure_socket.
 void select_interface(int /*fd*/, const IpAddress& /*ip*/) {}
 

@@ -16,6 +16,10 @@ FileDescriptor accept_socket(int listener_fd, sockaddr* address, socklen_t addre
 // std::system_error.
 std::array<FileDescriptor, 2> open_socket_pair();
 
+// Aborts the connection of a socket, which keeps its options and can connect again. Returns false where the platform
+// cannot do that.
+bool disconnect_socket(int fd);
+
 // Makes the socket use the network interface that has ip, where binding to ip is not documented to do that.
 void select_interface(int fd, const IpAddress& ip);
 // Sets the don't-fragment bit of a UDP socket of family.

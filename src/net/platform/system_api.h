@@ -30,6 +30,7 @@ enum SocketError {
   kErrorNotConnected = WSAENOTCONN,
   kErrorShutDown = WSAESHUTDOWN,
   kErrorFamilyUnsupported = WSAEAFNOSUPPORT,
+  kErrorAlreadyBound = WSAEINVAL,
 };
 enum SocketFlag { kSendWithoutSignal = 0, kShutDownBothDirections = SD_BOTH };
 
@@ -43,6 +44,7 @@ enum SocketError {
   kErrorNotConnected = ENOTCONN,
   kErrorShutDown = EPIPE,
   kErrorFamilyUnsupported = EAFNOSUPPORT,
+  kErrorAlreadyBound = EINVAL,
 };
 enum SocketFlag { kSendWithoutSignal = MSG_NOSIGNAL, kShutDownBothDirections = SHUT_RDWR };
 

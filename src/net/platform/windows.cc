@@ -112,6 +112,8 @@ std::array<FileDescriptor, 2> open_socket_pair() {
   return sockets;
 }
 
+bool disconnect_socket(int /*fd*/) { return false; }
+
 // In the strong host model, the source address selects the interface.
 void select_interface(int /*fd*/, const IpAddress& /*ip*/) {}
 
