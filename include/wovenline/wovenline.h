@@ -285,7 +285,8 @@ WOVENLINE_API wovenline_result wovenline_send_key_frame(wovenline_call* call, wo
 WOVENLINE_API wovenline_result wovenline_send_message(wovenline_call* call, const uint8_t* data, size_t size,
                                                       uint64_t* message_id);
 
-/* Asks the other participant for a key frame of layer. The library does so itself once a video packet is lost. */
+/* Asks the other participant for a key frame of layer. The library does so itself once a video packet is lost or a
+ * layer starts without one, and repeats that every 3 s while frames arrive that cannot be decoded. */
 WOVENLINE_API wovenline_result wovenline_request_key_frame(wovenline_call* call, wovenline_layer layer);
 /* Pauses (1) or resumes (0) sending on layer. */
 WOVENLINE_API wovenline_result wovenline_set_layer_paused(wovenline_call* call, wovenline_layer layer, int32_t paused);

@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A close before any relay had answered, as when a callee declines | The closer dialled only after a confirmed primary. | It dials in any case, unless the relays have refused the ticket. Its first heartbeat says that it is closed, so it replaces no running instance. |
+| A close before any relay had answered, as when a callee declines | The closer dialled only after a confirmed primary. | It dials in any case, unless the relays have refused the ticket. Its first heartbeat says that it is closed, so it replaces no running instance. A relay publishes its hang-up although the session of a crashed predecessor is still current; a predecessor that runs withdraws it. |
 | A close after the application had removed its last network | No socket was left. | The sockets of the last network are retained, and the hang-up uses them when the address returns. |
 
 A new network without `bind_ip` would also cover an address that never returns. It was rejected, because it sends outside the network that the application chose, and passes `configure_socket` an address that it does not expect.

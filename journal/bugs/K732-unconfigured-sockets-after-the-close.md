@@ -7,6 +7,9 @@
 **Fix.** With that callback, each new network configures spare sockets (`SocketSource`), and nothing else is opened after the close. On Linux and Android, `connect` with `AF_UNSPEC` aborts a TCP socket and keeps its options,
 so four spare sockets serve any number of dials. A dial from a new UDP port takes an existing one.
 
+That left about 5 packets a call: the kernel's resets for the relay's segments to streams that were already closed, which have no socket and so no mark.
+A configured stream now shuts down its output, and stays open until the relay closes it or 15 s have passed.
+
 | Rejected, on paper | Why |
 |---|---|
 | Copy `SO_MARK` and `SO_BINDTODEVICE` | Setting a mark needs a privilege that Android apps lack, and the callback may set anything else. |
@@ -14,5 +17,7 @@ so four spare sockets serve any number of dials. A dial from a new UDP port take
 
 **Cost.** With `configure_socket`, 4 more descriptors for a network with an IPv4 address, 5 for IPv6, and 10 without `bind_ip`. macOS, iOS and Windows cannot reuse a TCP socket,
 so there such a call has four TLS dials for each IP family after its close; UDP is unlimited.
+
+The kernel can still send such a reset after an aborted stream, a longer outage or an exit, unless the host sets `fwmark_reflect`.
 
 **Tests.** `ConfiguredSocketTest`.

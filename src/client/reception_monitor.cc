@@ -172,8 +172,12 @@ Instant ReceptionMonitor::get_shared_set_up_end_time() const {
 void ReceptionMonitor::record_delivery(Instant now, const MediaPacketInfo& packet) {
   const PacketIndex index = find_or_add_counters(packet.instance_id).record_delivery(packet.layer, packet.sequence);
   if (packet.instance_id != instances_.back().id) return;
-  if (packet.layer != Layer::kAudio)
-    return decoder_.record_delivery(packet.send_time, packet.layer, index, packet.flags);
+  if (packet.layer != Layer::kAudio) {
+    decoder_.record_delivery(packet.send_time, packet.layer, index, packet.flags);
+    // This bounds the waiting packets of a receiver that requests no key frames.
+    decoder_.expire_gaps(now);
+    return;
+  }
   missing_audio_.remove_packets([&](const MissingPacket& missing) { return missing.index == index; });
   gaps_.record_delivery(now, packet.send_time, index);
   delivered_audio_index_ = index;

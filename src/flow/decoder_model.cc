@@ -11,6 +11,8 @@ constexpr Duration kMinFreezeDuration = 500ms;
 constexpr Duration kRequestDelay = 100ms;
 // A round trip of the longest call, and some frames.
 constexpr Duration kRequestTimeout = 1s;
+// For an encoder that has ignored a request. If its key frames are not recognized, this is their interval.
+constexpr Duration kRequestRepeatInterval = 3s;
 
 }  // namespace
 
@@ -18,7 +20,11 @@ void DecoderModel::record_delivery(Instant send_time, Layer layer, PacketIndex i
   LayerState& state = layers_[to_index(layer)];
   const DeliveredPacket packet{index, send_time, flags};
   activity_time_ = std::max(activity_time_, send_time);
-  if (index == state.next_index.value_or(index)) {
+  if (!state.next_index && flags.starts_key_frame) {
+    state.next_index = index;
+    std::erase_if(state.waiting_packets, [&](const DeliveredPacket& other) { return other.index < index; });
+  }
+  if (index == state.next_index) {
     decode_packet(to_index(layer), packet);
     decode_waiting_packets(to_index(layer));
   } else if (index > state.next_index) {
@@ -35,8 +41,14 @@ void DecoderModel::decode_packet(size_t layer_index, const DeliveredPacket& pack
     state.request_time = kDistantPast;
     state.next_request_time = kNever;
   }
+  if (!state.is_decodable && state.request_time != kDistantPast &&
+      packet.send_time - state.request_time > kRequestRepeatInterval)
+    state.next_request_time = packet.send_time;
   if (!packet.flags.ends_frame || !state.is_decodable) return;
-  if (!std::exchange(state.is_continuous, true)) finish_freeze(packet.send_time);
+  const LayerState& shown = layers_[shown_layer_index_];
+  const bool replaces_broken_layer = &shown != &state && (!shown.is_continuous || !shown.waiting_packets.empty() ||
+                                                          shown.next_index <= shown.reported_index);
+  if (!std::exchange(state.is_continuous, true) || replaces_broken_layer) finish_freeze(packet.send_time);
   if (picture_time_ != kNever && packet.send_time < picture_time_) return;
   picture_time_ = packet.send_time;
   shown_layer_index_ = layer_index;
@@ -50,23 +62,45 @@ void DecoderModel::decode_waiting_packets(size_t layer_index) {
   state.waiting_packets.erase(state.waiting_packets.begin(), packet);
 }
 
-unsigned DecoderModel::expire_gaps(Instant now) {
+void DecoderModel::skip_gap(LayerState& state, PacketIndex next_index, Instant send_time) {
+  // A picture that does not start is frozen too.
+  if (!state.next_index && picture_time_ == kNever) picture_time_ = send_time;
+  state.next_index = next_index;
+  state.is_decodable = state.is_continuous = false;
+  has_unmarked_loss_ |= key_frame_source_ != KeyFrameSource::kApplication;
+}
+
+void DecoderModel::expire_layer_gaps(Instant now, size_t layer_index) {
   const auto starts_key_frame = [](const DeliveredPacket& packet) { return packet.flags.starts_key_frame; };
-  unsigned layer_mask = 0;
-  for (size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
-    LayerState& state = layers_[layer_index];
-    // A missing packet was sent no later than the one that follows it.
-    while (!state.waiting_packets.empty() && now - state.waiting_packets.front().send_time > kDeliveryDeadline) {
-      const DeliveredPacket& next = state.waiting_packets.front();
+  LayerState& state = layers_[layer_index];
+  // A missing packet was sent no later than the one that follows it.
+  while (!state.waiting_packets.empty() && now - state.waiting_packets.front().send_time > kDeliveryDeadline) {
+    const DeliveredPacket& next = state.waiting_packets.front();
+    // Without marks, a receiver that has just joined relies on the key frame that its first report causes.
+    if (!state.next_index && key_frame_source_ == KeyFrameSource::kNone && !has_predecessor_ &&
+        next.index <= state.contact_index.value_or(next.index) + 1) {
+      state.next_index = next.index;
+    } else {
       if (next.send_time >= state.request_time && std::ranges::none_of(state.waiting_packets, starts_key_frame))
         state.next_request_time =
             next.send_time < state.request_time + kRequestDelay ? state.request_time + kRequestTimeout : now;
-      state.next_index = next.index;
-      state.is_decodable = state.is_continuous = false;
-      has_unmarked_loss_ |= key_frame_source_ != KeyFrameSource::kApplication;
-      decode_waiting_packets(layer_index);
+      skip_gap(state, next.index, next.send_time);
     }
-    if (now >= state.next_request_time) layer_mask |= 1U << layer_index;
+    decode_waiting_packets(layer_index);
+  }
+  if (state.is_idle && state.reported_index && state.next_index <= state.reported_index &&
+      state.waiting_packets.empty() && now - state.report_time > kDeliveryDeadline) {
+    // A sender may answer each request with a frame that a shed layer drops.
+    state.next_request_time = std::max(now, state.request_time + kRequestTimeout);
+    skip_gap(state, *state.reported_index + 1, state.report_time);
+  }
+}
+
+unsigned DecoderModel::expire_gaps(Instant now) {
+  unsigned layer_mask = 0;
+  for (size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
+    expire_layer_gaps(now, layer_index);
+    if (now >= layers_[layer_index].next_request_time) layer_mask |= 1U << layer_index;
   }
   return layer_mask;
 }
@@ -74,6 +108,17 @@ unsigned DecoderModel::expire_gaps(Instant now) {
 void DecoderModel::record_sender_report(Instant send_time, const PeerReport& report,
                                         const ReceptionCounters& counters) {
   key_frame_source_ = report.key_frame_source;
+  first_report_time_ = std::min(first_report_time_, send_time);
+  for (size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
+    LayerState& state = layers_[layer_index];
+    const PacketIndex index = counters.get_highest_index(kAllLayers[layer_index]).value_or(0);
+    if (send_time - first_report_time_ < kRequestTimeout) state.contact_index = index;
+    if (report.sent_counts[layer_index] == 0) continue;
+    const bool has_advanced = std::exchange(state.reported_index, index) != index;
+    // A reordered report is older than the packet of index.
+    if (has_advanced) state.report_time = std::max(send_time, activity_time_);
+    state.is_idle = !has_advanced && report.rates_kbit_s[layer_index] != 0;
+  }
   if (send_time < activity_time_) return;
   const uint32_t packet_count = std::accumulate(report.sent_counts.begin() + 1, report.sent_counts.end(), 0U);
   const bool has_video = sum_video_rates(report.rates_kbit_s) != DataRate{};

@@ -23,7 +23,12 @@ class DecoderModel {
   // No video was due after end_time.
   void stop_video(Instant end_time);
   // The next packets have the indexes of another sending instance.
-  void restart_layers() { layers_ = {}; }
+  void restart_layers() {
+    layers_ = {};
+    first_report_time_ = kNever;
+  }
+  // The key frame that a sender makes for a new receiver may have gone to this receiver's predecessor.
+  void record_predecessor() { has_predecessor_ = true; }
   // Gives up the missing packets whose deadline has passed. Returns a bit for each layer that needs a key frame now.
   unsigned expire_gaps(Instant now);
   // A key frame that is requested at now repairs all earlier gaps.
@@ -39,19 +44,30 @@ class DecoderModel {
     FrameFlags flags;
   };
   struct LayerState {
+    // Unset until the first key frame or the first gap.
     std::optional<PacketIndex> next_index;
     // Those after a missing packet, by index. They leave within a deadline, in which DuplicateFilter bounds them.
     std::vector<DeliveredPacket> waiting_packets;
-    bool is_decodable = true;
+    // The last packet that was sent before the answer to this receiver's first report was due.
+    std::optional<PacketIndex> contact_index;
+    // The last packet that a report has counted, and the send time of the first such report.
+    std::optional<PacketIndex> reported_index;
+    Instant report_time = kNever;
+    // The layer is enabled, and a later report has counted no more. So no packet would reveal a loss.
+    bool is_idle = false;
+    bool is_decodable = false;
     // No packet was lost since the last decodable frame.
     bool is_continuous = false;
     Instant request_time = kDistantPast;
-    // Set by a gap that the last request may not repair.
+    // Set by a gap that the last request may not repair, or by a packet that shows it to be unanswered.
     Instant next_request_time = kNever;
   };
 
   void decode_packet(size_t layer_index, const DeliveredPacket& packet);
   void decode_waiting_packets(size_t layer_index);
+  // Gives up the packets before next_index, which were sent by send_time.
+  void skip_gap(LayerState& state, PacketIndex next_index, Instant send_time);
+  void expire_layer_gaps(Instant now, size_t layer_index);
   // Zero unless the picture has stood still for long enough at time.
   Duration get_freeze_duration(Instant time) const;
   void finish_freeze(Instant time);
@@ -64,10 +80,12 @@ class DecoderModel {
   Instant picture_time_ = kNever;
   // The last time at which the sender is known to have had video, and its count of video packets then.
   Instant activity_time_ = kDistantPast;
+  Instant first_report_time_ = kNever;
   uint32_t reported_packet_count_ = 0;
   uint32_t freeze_count_ = 0;
   Duration freeze_duration_{};
   bool has_unmarked_loss_ = false;
+  bool has_predecessor_ = false;
 };
 
 }  // namespace wovenline

@@ -2,9 +2,26 @@
 
 #include <algorithm>
 
+#include "net/platform/clock.h"
 #include "net/socket_calls.h"
 
 namespace wovenline {
+namespace {
+
+// The three streams of each of three relays.
+constexpr size_t kMaxDrainingSocketCount = 9;
+// A relay has ended a silent stream by then.
+constexpr Duration kDrainTimeout = 15s;
+constexpr Duration kDrainInterval = 50ms;
+
+// Discards some input. Returns true at its end, or after an error.
+bool has_input_ended(int fd) {
+  std::array<char, 16 << 10> buffer;
+  const auto size = recv(fd, buffer.data(), buffer.size(), 0);
+  return size == 0 || (size < 0 && !has_socket_error(kErrorWouldBlock));
+}
+
+}  // namespace
 
 void SocketSource::reserve_sockets(int family, int type, int count) {
   for (; count > 0; --count) {
@@ -33,6 +50,28 @@ void SocketSource::release_socket(FileDescriptor socket) {
   } else {
     spare_sockets_.erase(spare);
   }
+}
+
+void SocketSource::drain_socket(FileDescriptor socket) {
+  // Without spare sockets, the application configures none.
+  if (spare_sockets_.empty() || shutdown(socket.get(), kShutDownOutput) != 0) return release_socket(std::move(socket));
+  if (draining_sockets_.size() == kMaxDrainingSocketCount) {
+    release_socket(std::move(draining_sockets_.front().socket));
+    draining_sockets_.erase(draining_sockets_.begin());
+  }
+  draining_sockets_.push_back({std::move(socket), read_boot_clock() + kDrainTimeout});
+}
+
+bool SocketSource::poll_draining_sockets() {
+  if (draining_sockets_.empty()) return false;
+  const Instant now = read_boot_clock();
+  if (now < next_drain_time_) return true;
+  next_drain_time_ = now + kDrainInterval;
+  for (DrainingSocket& entry : draining_sockets_) {
+    if (now >= entry.deadline || has_input_ended(entry.socket.get())) release_socket(std::move(entry.socket));
+  }
+  std::erase_if(draining_sockets_, [](const DrainingSocket& entry) { return !entry.socket.is_open(); });
+  return !draining_sockets_.empty();
 }
 
 bool SocketSource::bind_to_ip(int fd, const IpAddress& ip) const {

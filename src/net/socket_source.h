@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/address.h"
+#include "common/units.h"
 #include "net/file_descriptor.h"
 
 namespace wovenline {
@@ -25,6 +26,11 @@ class SocketSource {
   FileDescriptor take_socket(int family, int type);
   // Closes socket. A spare one is disconnected instead, where the platform can connect it again.
   void release_socket(FileDescriptor socket);
+  // Ends the output of a connected TCP socket, and releases it once the remote end has closed too. The kernel would
+  // answer a segment for a closed socket with a reset that has none of its configuration.
+  void drain_socket(FileDescriptor socket);
+  // Returns whether any socket is still draining.
+  bool poll_draining_sockets();
   // A spare socket may still be bound from its previous use, to the same ip.
   bool bind_to_ip(int fd, const IpAddress& ip) const;
 
@@ -37,9 +43,17 @@ class SocketSource {
     FileDescriptor socket;
   };
 
+  struct DrainingSocket {
+    FileDescriptor socket;
+    Instant deadline;
+  };
+
   std::function<void(int fd)> configure_socket_;
   bool is_configuring_ = true;
   std::vector<SpareSocket> spare_sockets_;
+  // The oldest first.
+  std::vector<DrainingSocket> draining_sockets_;
+  Instant next_drain_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

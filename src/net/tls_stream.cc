@@ -94,7 +94,12 @@ TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller
 // Closing alone would leave it registered if the application has forked.
 TlsStream::~TlsStream() {
   set_poller(nullptr);
-  if (socket_source_ != nullptr) socket_source_->release_socket(std::move(socket_));
+  if (socket_source_ == nullptr) return;
+  if (resets_on_close_ || read_min_round_trip_time() == 0us) {
+    socket_source_->release_socket(std::move(socket_));
+  } else {
+    socket_source_->drain_socket(std::move(socket_));
+  }
 }
 
 void TlsStream::set_poller(Poller* poller) {
@@ -113,7 +118,7 @@ void TlsStream::configure_socket(Transport transport) {
   if (transport != Transport::kTlsVideo) select_cubic(get_fd());
 }
 
-bool TlsStream::abort_if_backlogged() const {
+bool TlsStream::abort_if_backlogged() {
   const TcpState state = read_tcp_state(get_fd());
   if (state.backlog_segment_count < kMinAbortedSegmentCount) return false;
   if (state.round_trip_variation < kMinAbortedVariation && state.lost_segment_count < kMinAbortedLossCount)
@@ -123,7 +128,8 @@ bool TlsStream::abort_if_backlogged() const {
 
 bool TlsStream::has_retransmission_timeout() const { return read_tcp_state(get_fd()).has_retransmission_timeout; }
 
-bool TlsStream::enable_reset_on_close() const {
+bool TlsStream::enable_reset_on_close() {
+  resets_on_close_ = true;
   const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
   return setsockopt(get_fd(), SOL_SOCKET, SO_LINGER, reinterpret_cast<const char*>(&reset_on_close),
                     sizeof reset_on_close) == 0;

@@ -36,11 +36,11 @@ class TlsStream {
   // Sets the options of TCP and the limit of the backlog for what the stream will carry.
   void configure_socket(Transport transport);
   // If congestion has left TCP far behind, returns true and makes the destructor discard what the kernel holds.
-  bool abort_if_backlogged() const;
+  bool abort_if_backlogged();
   // Whether TCP's oldest unacknowledged segment has timed out.
   bool has_retransmission_timeout() const;
   // Makes the destructor discard what the kernel holds. Returns false after an error.
-  bool enable_reset_on_close() const;
+  bool enable_reset_on_close();
   // Zero before the first sample. It includes neither a wait for a retransmission nor the delays of either process.
   Duration read_min_round_trip_time() const;
   // Whether the segments may exceed segment_size, and the handshake or one direction has long made no progress. Called
@@ -79,6 +79,7 @@ class TlsStream {
   bool is_input_suspended_ = false;
   bool watches_output_ = false;
   bool is_video_stream_ = false;
+  bool resets_on_close_ = false;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;
   ByteVector plaintext_input_;
   ByteVector plaintext_output_;

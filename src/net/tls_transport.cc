@@ -470,6 +470,10 @@ void TlsTransport::abort_stalled_streams() {
   }
 }
 
+void TlsTransport::close_all_streams() {
+  for (auto& [remote, peer] : peers_) close_stream(peer);
+}
+
 void TlsTransport::remove_idle_peers(Instant now) {
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     Peer& peer = entry->second;

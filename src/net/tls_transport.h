@@ -82,6 +82,7 @@ class TlsTransport {
   size_t flush_streams(Instant now);
   // Closes the streams that have a retransmission timeout, and discards what the kernel holds for them.
   void abort_stalled_streams();
+  void close_all_streams();
   // Bounds the CPU time of handshakes to what load, from 0 to 1, leaves. Streams beyond that are closed at once.
   void set_cpu_load(double load) { handshake_budget_.set_capacity(1, load); }
 

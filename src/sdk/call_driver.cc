@@ -16,6 +16,8 @@ constexpr int kMaxBatchesPerPass = 16;
 constexpr int kMaxResultsPerPass = 256;
 // A failed allocation can cost a full garbage collection.
 constexpr Duration kMessageRetryInterval = 100ms;
+// An exit waits for up to this long.
+constexpr Duration kStreamClosePollInterval = 50ms;
 // Longer than any timeout of a call that is not idle.
 constexpr Duration kMinLongSleepTime = 50ms;
 // Half an audio packet interval.
@@ -276,7 +278,8 @@ void CallDriver::finish_close(Duration clock_offset) {
       DatagramSink& sink = is_withheld ? static_cast<DatagramSink&>(discarding_sink) : sockets_;
       const Instant timeout = client_.poll_close(read_time(), sink);
       sockets_.flush_datagrams();
-      if (timeout == kNever || has_exit_timed_out()) return;
+      if (timeout == kNever) break;
+      if (has_exit_timed_out()) return;
       if (read_time() - start_time > kCloseTimeout && !allows_long_close()) return;
       // If a callback has closed the call, process_io needs the lock to return.
       lock.unlock();
@@ -285,6 +288,11 @@ void CallDriver::finish_close(Duration clock_offset) {
       sockets_.receive_datagrams([&](const NetworkPath& source, MutableBytes datagram, Instant /*arrival_time*/) {
         client_.receive_datagram(read_time(), source, datagram);
       });
+    }
+    while (OpenSslUser::is_available() && !sockets_.close_streams() && allows_long_close()) {
+      lock.unlock();
+      std::this_thread::sleep_for(kStreamClosePollInterval);
+      lock.lock();
     }
   } catch (const std::exception&) {
     // The system is out of memory or descriptors, which must not end the application.

@@ -121,6 +121,15 @@ void CallSockets::abort_stalled_streams() {
   for (auto& [id, network] : networks_) network.tls_transport.abort_stalled_streams();
 }
 
+bool CallSockets::close_streams() {
+  bool is_draining = false;
+  for (auto& [id, network] : networks_) {
+    network.tls_transport.close_all_streams();
+    is_draining |= network.socket_source.poll_draining_sockets();
+  }
+  return !is_draining;
+}
+
 bool CallSockets::can_reach(NetworkId id, const IpAddress& remote) const {
   const IpAddress& ip = networks_.at(id).udp_ip;
   // An IPv6 socket reaches IPv4 through the dual stack or NAT64.
@@ -232,6 +241,7 @@ void CallSockets::flush_datagrams() {
   drop_count_ += UdpPort::flush_datagrams();
   for (auto& [id, network] : networks_) {
     if (!network.tls_transport.is_idle()) network.tls_transport.flush_streams(read_boot_clock());
+    network.socket_source.poll_draining_sockets();
   }
 }
 

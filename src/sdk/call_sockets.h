@@ -53,6 +53,8 @@ class CallSockets final : public DatagramSink {
   // Closes the file of get_fd, which removes it from any epoll instance of the application, and opens another.
   void replace_fd();
   void abort_stalled_streams();
+  // Returns false until the relays have closed them too, where SocketSource::drain_socket waits for that.
+  bool close_streams();
   bool can_reach(NetworkId id, const IpAddress& remote) const;
   // See TlsTransport::read_min_round_trip_time.
   Duration read_tcp_round_trip_time(const SocketAddress& remote);

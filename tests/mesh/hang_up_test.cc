@@ -536,7 +536,8 @@ TEST_P(StoredHangUpTest, NeitherEndsAReopenedCallNorAbandonsMessages) {
     mesh.run_for(10ms);
     ASSERT_NE(observer.client->get_status_reason(), StatusReason::kCallEnded) << step;
   }
-  EXPECT_TRUE(reopened.client->pop_message());
+  // A peer that has heard the closed instance has addressed the message to that one.
+  EXPECT_EQ(reopened.client->pop_message().has_value(), GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(OfflineAndRestartedPeer, StoredHangUpTest, testing::Bool());

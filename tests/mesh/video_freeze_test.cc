@@ -9,8 +9,10 @@ namespace {
 // The parameter tells whether the application marks its key frames.
 class VideoFreezeTest : public testing::TestWithParam<bool> {
  protected:
-  VideoFreezeTest() {
+  explicit VideoFreezeTest(const LayerRates& rates = {64, 300}, bool starts_video = true)
+      : sender(mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}, 24h, rates))) {
     mesh.run_for(2s);
+    if (!starts_video) return;
     send_key_frame();
     send_frames(1s);
   }
@@ -38,7 +40,7 @@ class VideoFreezeTest : public testing::TestWithParam<bool> {
   }
 
   MemoryMesh mesh{{{}, {}}};
-  MemoryMesh::Caller& sender = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}, 24h, {64, 300}));
+  MemoryMesh::Caller& sender;
   MemoryMesh::Caller& receiver = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
 };
 
@@ -88,6 +90,78 @@ TEST_P(VideoFreezeTest, LastFrameOfSlowVideoThatIsDisabledIsNoFreeze) {
     send_frames(1s);
   }
   EXPECT_EQ(close_receiver().video_freeze_count, 0);
+}
+
+TEST_P(VideoFreezeTest, IgnoredRequestIsRepeatedUntilAKeyFrameArrives) {
+  lose_frame();
+  send_frames(8s);
+  EXPECT_EQ(count_requests(), 3);
+  send_key_frame();
+  send_frames(8s);
+  EXPECT_EQ(count_requests(), 3);
+}
+
+TEST_P(VideoFreezeTest, LossOfTheLastFrameCausesOneRequest) {
+  lose_frame();
+  mesh.run_for(1500ms);
+  EXPECT_EQ(count_requests(), 1);
+  send_key_frame();
+  mesh.run_for(8s);
+  EXPECT_EQ(count_requests(), 1);
+}
+
+class VideoStartTest : public VideoFreezeTest {
+ protected:
+  VideoStartTest() : VideoFreezeTest({64, 300, 300}, /*starts_video=*/false) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(UnmarkedAndMarked, VideoStartTest, testing::Bool());
+
+TEST_P(VideoStartTest, LostFirstKeyFrameIsRequestedAndIsAFreeze) {
+  send_frame(8, kDeliveryDeadline, GetParam());
+  send_frames(2s);
+  EXPECT_EQ(count_requests(), 1);
+  send_key_frame();
+  send_frames(1s);
+  const ReceptionCounts counts = close_receiver();
+  EXPECT_EQ(counts.video_freeze_count, 1);
+  EXPECT_NEAR(counts.video_freeze_ms, 2000, 45);
+}
+
+TEST_P(VideoStartTest, LostOnlyFrameIsRequested) {
+  send_frame(8, kDeliveryDeadline, GetParam());
+  mesh.run_for(1500ms);
+  EXPECT_EQ(count_requests(), 1);
+}
+
+TEST_P(VideoStartTest, SuccessorThatMissesItsKeyFrameRequestsAnother) {
+  // Frames of one size show no key frame, unless the application marks it.
+  send_frame(2, {}, GetParam());
+  send_frames(1s);
+  mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  // The sender ignores the request that the successor's first report causes.
+  send_frames(1500ms);
+  EXPECT_EQ(count_requests(), 2);
+}
+
+TEST_P(VideoStartTest, FreezeEndsWithALayerThatWasUnsubscribed) {
+  const ByteVector payload(400);
+  const auto send_layer = [&](Layer layer, Duration duration, Duration age) {
+    for (int64_t index = 0; index < duration / 40ms; ++index) {
+      sender.client->send_frame(mesh.get_time(), layer, std::vector<Bytes>(1, payload), age, GetParam() && index == 0);
+      mesh.run_for(40ms);
+    }
+  };
+  send_layer(Layer::kVideo0, 1s, {});
+  receiver.client->set_layer_subscribed(Layer::kVideo0, false);
+  send_layer(Layer::kVideo1, 1s, {});
+  send_layer(Layer::kVideo1, 3s, kDeliveryDeadline);
+  receiver.client->set_layer_subscribed(Layer::kVideo0, true);
+  mesh.run_for(200ms);
+  send_layer(Layer::kVideo0, 1s, {});
+  const ReceptionCounts counts = close_receiver();
+  EXPECT_EQ(counts.video_freeze_count, 1);
+  EXPECT_NEAR(counts.video_freeze_ms, 3240, 45);
 }
 
 }  // namespace

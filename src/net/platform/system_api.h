@@ -32,7 +32,7 @@ enum SocketError {
   kErrorFamilyUnsupported = WSAEAFNOSUPPORT,
   kErrorAlreadyBound = WSAEINVAL,
 };
-enum SocketFlag { kSendWithoutSignal = 0, kShutDownBothDirections = SD_BOTH };
+enum SocketFlag { kSendWithoutSignal = 0, kShutDownOutput = SD_SEND, kShutDownBothDirections = SD_BOTH };
 
 inline std::error_code get_system_error() { return {WSAGetLastError(), std::system_category()}; }
 inline void close_descriptor(int fd) { closesocket(fd); }
@@ -46,7 +46,7 @@ enum SocketError {
   kErrorFamilyUnsupported = EAFNOSUPPORT,
   kErrorAlreadyBound = EINVAL,
 };
-enum SocketFlag { kSendWithoutSignal = MSG_NOSIGNAL, kShutDownBothDirections = SHUT_RDWR };
+enum SocketFlag { kSendWithoutSignal = MSG_NOSIGNAL, kShutDownOutput = SHUT_WR, kShutDownBothDirections = SHUT_RDWR };
 
 inline std::error_code get_system_error() { return {errno, std::generic_category()}; }
 inline void close_descriptor(int fd) { close(fd); }

@@ -120,7 +120,11 @@ bool CallerSession::may_have_reached_predecessor(const PacketHeader& header) {
 }
 
 void CallerSession::handle_request(CallerLink& /*link*/, const CallerLocation& location) {
-  if (!is_current() || !worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kRendezvous)) return;
+  if (is_current()) publish_location(location);
+}
+
+void CallerSession::publish_location(const CallerLocation& location) {
+  if (!worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kRendezvous)) return;
   LocationRequest request{location};
   request.location.instance_id = rank_.id;
   request.location.age_ms = (worker_.now - get_caller_time(location.uptime_ms)) / 1ms;
@@ -137,10 +141,12 @@ void CallerSession::handle_request(CallerLink& link, const Detach& detach) {
         detach.end == InstanceEnd::kClosed && (is_current() || participant_->current_session == nullptr);
     final_end_ = has_left ? SessionEnd::kClosed : SessionEnd::kReplaced;
     // A standby publishes it too, because the primary may have just failed.
-    if (detach.hang_up) {
+    // An instance that attaches only to close does not become current. An older one that still runs withdraws this.
+    const CallerSession* current = participant_->current_session;
+    if (detach.hang_up && current != nullptr && is_candidate() && get_start_order() >= current->get_start_order()) {
       const HangUp hang_up{detach.hang_up->sent_counts, worker_.now - get_caller_time(detach.end_uptime_ms)};
       // It follows a location of the same millisecond.
-      handle_request(link, CallerLocation{.uptime_ms = detach.end_uptime_ms + 1, .hang_up = hang_up});
+      publish_location({.uptime_ms = detach.end_uptime_ms + 1, .hang_up = hang_up});
     }
     if (takeover_time_ != kNever) participant_->reception_end_time = worker_.now;
     state_ = State::kClosed;

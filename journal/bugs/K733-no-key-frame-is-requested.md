@@ -1,0 +1,18 @@
+# K733: no key frame was requested, and `quality` showed no freeze
+
+**Found by** model-run tests of the SDK and of a recorded mesh, on real processes, with encoders that make key frames only on request.
+
+| How it showed | Cause | Fix in `DecoderModel` |
+|---|---|---|
+| No picture after a move to another device (10 of 10), or after the loss of a layer's first key frame (24 of 24) | A layer started as decodable, at whichever packet came first. | It starts at a key frame. Other packets wait for one deadline, and then count as a gap and as the start of a freeze. |
+| A shared screen stayed stale after the loss of its last frame (16 of 16) | Only a later packet revealed a gap. | Two reports with the same count reveal it too. |
+| An ignored request was final | Only a further gap repeated it. | It is repeated every 3 s while undecodable frames arrive. |
+
+If the sender's key frames are neither marked nor larger than its other frames, a receiver cannot tell whether it has one. It then requests one at the start only if it has a predecessor or has lost a packet after the first second.
+A count that still grows causes no request, because that is what a shed layer looks like.
+The first version had no exception for that second. In simulation, a new link lost some packets of the upper layers in every call, so each call made a second key frame for them.
+Such a sender's picture can therefore still fail to start; `wovenline_send_key_frame` prevents that.
+
+**Cost.** A receiver that joins over a long path can cause a second key frame. A layer that is shed with packets under way causes one request.
+
+**Tests.** `VideoStartTest`, `VideoFreezeTest.LossOfTheLastFrameCausesOneRequest` and `VideoFreezeTest.IgnoredRequestIsRepeatedUntilAKeyFrameArrives`.
