@@ -24,6 +24,12 @@ struct LinkOffset {
     trusted = proven;
     margin = proven.get_width();
   }
+  // The offset may have changed by any value in move, which contains zero.
+  void cover_move(const OffsetInterval& move) {
+    proven = proven + move;
+    trusted = trusted + move;
+    margin += move.get_width();
+  }
 
   // Changes the target of translation from the remote clock to the local one.
   void translate_to_local(Instant now, std::optional<ClockTranslation>& translation) const {

@@ -1,5 +1,7 @@
 #include "clock/offset_bounds.h"
 
+#include <span>
+
 namespace wovenline {
 namespace {
 
@@ -22,18 +24,48 @@ void OffsetBounds::add_exchange(const ClockExchange& exchange) {
   }
   const OffsetInterval previous = bounds_->get_offset_at(now);
   update_round_trip_time(exchange, previous);
-  OffsetInterval next = previous.overlaps(sample) ? previous.intersect_with(sample) : sample;
+  const OffsetInterval possible = cover_hidden_move(previous, sample);
+  OffsetInterval next = possible.overlaps(sample) ? possible.intersect_with(sample) : sample;
   // With jitter, the least delays of the two directions come from different exchanges, and add up to slightly less.
   if (next.get_width() < min_round_trip_time_ - std::min(min_round_trip_time_ / 8, 2 * kJitterTolerance)) {
     next.min = std::max(std::min(next.min, sample.max - min_round_trip_time_), sample.min);
     next.max = std::max(next.max, sample.min + min_round_trip_time_);
   }
   if (next.min < previous.min - kJitterTolerance || next.max > previous.max + kJitterTolerance) {
-    if (now - move_time_ >= kExchangeLifetime) bounds_before_move_ = *bounds_;
     // A remote standstill ended before the request arrived, and a local one before the reply did.
-    move_time_ = next.min < previous.min ? std::min(exchange.request_time + sample.get_width(), now) : now;
+    record_move(now, next.min < previous.min ? std::min(exchange.request_time + sample.get_width(), now) : now);
   }
   bounds_ = {next, now};
+  std::shift_right(recent_samples_.begin(), recent_samples_.end(), 1);
+  recent_samples_.front() = {sample, next};
+}
+
+void OffsetBounds::cover_move(Instant now, const OffsetInterval& move) {
+  if (!bounds_ || move == OffsetInterval{}) return;
+  record_move(now, now);
+  bounds_->offset = bounds_->offset + move;
+}
+
+void OffsetBounds::record_move(Instant now, Instant move_time) {
+  if (bounds_ && now - move_time_ >= kExchangeLifetime) bounds_before_move_ = *bounds_;
+  move_time_ = move_time;
+}
+
+// After a delay has grown, a moved sample can still contain the bounds. The last exchange may span the move, so the
+// reference is the exchanges before it.
+OffsetInterval OffsetBounds::cover_hidden_move(const OffsetInterval& bounds, const OffsetInterval& sample) const {
+  if (!recent_samples_.back() || !recent_samples_[1]) return bounds;
+  const RecentSample& newest = *recent_samples_[1];
+  OffsetInterval best = newest.sample;
+  OffsetInterval worst = newest.sample;
+  for (const std::optional<RecentSample>& recent : std::span(recent_samples_).subspan(2)) {
+    best = best.intersect_with(recent.value_or(newest).sample);
+    worst = worst.extend_to(recent.value_or(newest).sample);
+  }
+  const Duration jitter = worst.get_width() - best.get_width();
+  const Duration move = best.get_displacement_to(sample);
+  if (std::chrono::abs(move) <= kMoveTolerance + jitter) return bounds;
+  return bounds.extend_to(newest.bounds.shift_by(move));
 }
 
 // A standstill of the local clock shortens the round trip that contains it, and improves only the lower bound.

@@ -46,6 +46,12 @@ RelayClockReading HostClockSnapshot::create_reading(Instant now) const {
   return result;
 }
 
+RelayClockReading HostClockSnapshot::create_caller_reading(Instant now) const {
+  RelayClockReading result = create_reading(now);
+  if (is_report_disputed) result.report.max_error.reset();
+  return result;
+}
+
 RelayClocks::RelayClocks(const RelayClocksConfig& config, Bytes saved_state, uint32_t new_clock_id, Instant now,
                          MeshTime wall_time)
     : config_(config) {
@@ -100,6 +106,8 @@ void RelayClocks::update_snapshot(Instant now) {
   if (dispute_ != previous_dispute) {
     for (auto& [neighbour, trunk] : trunks_) trunk.probe_time = kDistantPast;
   }
+  // A relay without neighbours has no vote to wait for.
+  snapshot_.is_report_disputed = dispute_ != ReportDispute::kNone && vote_time_ != kNever;
   snapshot_.condition = find_condition(now, vote);
 }
 
@@ -277,6 +285,11 @@ void RelayClocks::add_exchange(Instant now, Trunk& trunk, const ClockProbe& prob
   }
   trunk.exchange_count = std::min(trunk.exchange_count + 1, kFastExchangeCount);
   trunk.clock.add_exchange(exchange);
+  if (expected && !trunk.clock.has_rate_error()) {
+    const Duration rise = trunk.clock.get_bounds().get_interval(now).value_or(*expected).max - expected->max;
+    if (has_stood_still || (rise > kMoveTolerance && is_nearest_trunk(now, trunk)))
+      snapshot_.lost_time += std::max(rise, 0us);
+  }
   trunk.announced_step = {probe.reading.report.min_step, probe.reading.report.max_step};
   trunk.remote_dispute = probe.dispute;
   vote_time_ = std::min(vote_time_, now + kBaselineWaitTime);
@@ -293,6 +306,15 @@ void RelayClocks::add_exchange(Instant now, Trunk& trunk, const ClockProbe& prob
   if (trunk.kernel_report && !had_kernel_report) update_snapshot(now);
   add_reports(now, trunk, probe.reading.report);
   ready_time_.store(kDistantPast, std::memory_order_relaxed);
+}
+
+// A change of its route imitates a standstill least often.
+bool RelayClocks::is_nearest_trunk(Instant now, const Trunk& trunk) const {
+  return std::ranges::none_of(trunks_, [&](const auto& entry) {
+    const LinkClock& other = entry.second.clock;
+    return other.get_offset(now).is_valid_at(now) &&
+           other.get_bounds().get_min_round_trip_time() < trunk.clock.get_bounds().get_min_round_trip_time();
+  });
 }
 
 // A disputed report counts only on a trunk whose own measurements precede the fault.

@@ -24,8 +24,13 @@ struct RelayClocksConfig {
 struct HostClockSnapshot {
   RelayClockReading reading;
   ClockCondition condition = ClockCondition::kHealthy;
+  // An access link has no measurement from before the fault, so the report must give it no credit.
+  bool is_report_disputed = false;
+  // The sum of the times for which the local clock may have stood still.
+  Duration lost_time{};
 
   RelayClockReading create_reading(Instant now) const;
+  RelayClockReading create_caller_reading(Instant now) const;
   // A rough UTC, which proves no deadline.
   MeshTime estimate_time(Instant now) const { return MeshTime{now.time_since_epoch() + reading.report.offset}; }
   // The width of the report, or kMaxReportWidth without one.
@@ -82,6 +87,7 @@ class RelayClocks {
   const Trunk* find_trunk(const Remote& remote) const;
   Trunk& select_trunk(Instant now, RelayId neighbour, const ClockProbe& probe);
   void add_exchange(Instant now, Trunk& trunk, const ClockProbe& probe, Instant request_time);
+  bool is_nearest_trunk(Instant now, const Trunk& trunk) const;
   void add_reports(Instant now, Trunk& trunk, const WallClockReport& remote_report) const;
   ClockProbe create_probe(Instant now) const;
   ClockProbe create_probe(Instant now, Trunk& trunk);

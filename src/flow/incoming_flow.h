@@ -18,9 +18,11 @@ class IncomingFlow {
   std::optional<Duration> open_packet(const FlowCipher& cipher, const Packet& packet, ByteVector& payload,
                                       const Recipient& recipient = {});
   // See FlowClock::prove_send_time.
-  std::optional<Instant> prove_send_time(Instant now, const PacketHeader& header, Duration sender_time) {
-    return clock_.prove_send_time(now, header, sender_time);
+  std::optional<Instant> prove_send_time(Instant now, const PacketHeader& header, Duration sender_time,
+                                         Duration lost_time) {
+    return clock_.prove_send_time(now, header, sender_time, lost_time);
   }
+  bool has_refuted_proofs() const { return clock_.has_refuted_proofs(); }
   // True for only the first copy of a packet.
   bool accept_packet(const PacketHeader& header, Duration sender_time) {
     return filters_.at(static_cast<size_t>(header.stream)).accept_packet(header.sequence, sender_time);

@@ -22,7 +22,7 @@ struct ClockTranslation {
   uint16_t credit_ticks = 0;
   // See get_margin.
   uint8_t margin_units = 0;
-  // A clock on the path runs at a wrong rate, so the bound holds for this packet only.
+  // A clock on the path runs at a wrong rate or has just jumped, so the bound holds for this packet only.
   bool has_rate_error = false;
 
   bool operator==(const ClockTranslation&) const = default;

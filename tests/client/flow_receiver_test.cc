@@ -52,6 +52,23 @@ TEST_F(FlowReceiverTest, DeadlineIsCheckedAtTheHandoff) {
   EXPECT_FALSE(receiver.pop_packet());
 }
 
+TEST_F(FlowReceiverTest, PacketsWaitForTheFirstExchangeAfterASuspensionAndAreAgedByItsError) {
+  set_time(5s);
+  context.clock.record_inactivity(Instant{1s}, context.now);
+  EXPECT_FALSE(is_delivered(4700ms, 1));
+  EXPECT_FALSE(is_delivered(4900ms, 2));
+  context.clock.awaits_exchange = false;
+  context.clock.record_move(context.now, {0ms, 200ms});
+  EXPECT_EQ(receiver.pop_packet().value().sequence, 3);
+  EXPECT_FALSE(receiver.pop_packet());
+}
+
+TEST_F(FlowReceiverTest, PacketThatShowsAStandstillRevokesThoseThatWaitedWithIt) {
+  set_time(5s);
+  for (uint16_t index = 0; index < 10; ++index) receive_packet(receiver, 4900ms + index * 20ms, index);
+  EXPECT_FALSE(receiver.pop_packet());
+}
+
 TEST_F(FlowReceiverTest, DiscardObserverDoesNotRunBetweenTheClockReadingAndAHandoff) {
   discard_observer_duration = 50ms;
   receive_packet(receiver, 590ms, 1);

@@ -42,17 +42,26 @@ class ClockNetworkTest : public testing::Test {
     Duration poll_interval{};
     RelayClocksConfig config;
     std::unique_ptr<RelayClocks> clocks;
+    // A packet does not outlive the process of either end of its link.
+    Duration start_time{};
   };
   struct Caller {
     TestClock clock;
     // forward is the uplink.
     TestDelays access{20ms};
     CallClock call_clock;
-    AccessClock access_clock;
+    // By host index.
+    std::map<size_t, AccessClock> access_clocks;
+    size_t primary_index = 0;
+    // The hosts that get heartbeats beside the primary.
+    std::vector<size_t> standbys;
     // See AccessClock::add_exchange.
     Duration asserted_delay{};
     // If set, the application reports UTC with this error, and claims 1 ms.
     std::optional<Duration> utc_error;
+    // The true time until which the caller does not run.
+    Duration resume_time{};
+    std::optional<Instant> last_run_time;
   };
   // One direction of a call.
   struct Call {
@@ -65,6 +74,8 @@ class ClockNetworkTest : public testing::Test {
     Duration max_cost{};
     // Of the last packet, at the receiver.
     std::optional<ClockTranslation> translation;
+    // The true send times and the headers of the last deadline's packets.
+    std::deque<std::pair<Duration, PacketHeader>> sent_packets;
   };
 
   // The hosts start at the next run_for.
@@ -77,6 +88,12 @@ class ClockNetworkTest : public testing::Test {
   void reboot_host(size_t index);
   // Like a live migration: for duration, the host does nothing and all its clocks stand still.
   void freeze_host(size_t index, Duration duration);
+  // For duration the caller does nothing, and its clock advances by counted_duration.
+  void stop_caller(Caller& caller, Duration duration, Duration counted_duration) const;
+  // Sends the packets of the last deadline again, on the current route.
+  void replay_packets(Call& call);
+  // call.cost is that of a packet of send_time that is delivered now.
+  virtual void check_cost(const Call& call, Duration send_time);
   void run_for(Duration duration);
   // The cost of a call that starts now and has no history, after two seconds.
   Duration measure_cost(const std::vector<size_t>& route);
@@ -100,12 +117,20 @@ class ClockNetworkTest : public testing::Test {
   void start_relay(size_t index, Bytes saved_state);
   void observe_wall_clock(Host& host) const;
   void update_lane(LaneIndex index, const std::optional<ClockProbe>& probe);
+  Instant advance_caller_time(Caller& caller) const;
+  void run_call(Call& call);
+  void send_heartbeats(Caller& caller, size_t primary_index, Duration phase);
   void send_heartbeat(Caller& caller, size_t relay_index);
-  void send_packet(Call& call);
+  // nullptr if the caller has not measured the current clock of that relay.
+  const AccessClock* find_access_clock(Caller& caller, size_t relay_index) const;
+  void send_packet(Call& call, PacketHeader header, Duration send_time);
   void forward_packet(Call& call, size_t hop_index, PacketHeader header, Duration send_time);
-  void receive_packet(Call& call, PacketHeader header, Duration send_time) const;
+  void receive_packet(Call& call, PacketHeader header, Duration send_time);
   // A task for a frozen host waits, as a datagram does in its socket.
   void schedule_task(Duration delay, Duration jitter, std::optional<size_t> host_index, std::function<void()> task);
+  // A task of a stopped caller waits too.
+  void schedule_downlink_task(Caller& caller, size_t relay_index, const std::function<void()>& task);
+  void run_caller_task(Caller& caller, const std::function<void()>& task);
 
   std::map<LaneIndex, Lane> lanes_;
   std::deque<Call> calls_;

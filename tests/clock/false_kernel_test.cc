@@ -76,7 +76,6 @@ class FalseKernelTest : public ClockNetworkTest {
     }
     for (const auto& [call, slack] : calls) call->sender.access = call->receiver.access = {100us};
     run_for(600ms);
-    // No packet may be in flight at a reboot, because the fixture has no sessions that would drop it.
     for (const auto& [call, slack] : calls) call->route.clear();
     run_for(400ms);
     Duration cost{};

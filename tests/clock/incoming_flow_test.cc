@@ -39,6 +39,21 @@ TEST(FlowClockTest, ImprovementsDoNotPostponeTheConfirmationOfAnEarlierBound) {
   EXPECT_LE(prove_age(clock, 6s, 100ms, 300ms), 158ms);
 }
 
+// As from a sender of release 0.3.0, which does not announce a jump of its clock.
+TEST(FlowClockTest, StaleTranslationsDoNotLowerTheAgeThatLimitsTheRetainedBound) {
+  FlowClock clock;
+  for (Duration now = 1s; now < 10s; now += 20ms) prove_age(clock, now, 275ms, 40ms);
+  for (Duration now = 12s; now < 12500ms; now += 20ms) prove_age(clock, now, 125ms, 40ms);
+  for (Duration now = 12500ms; now < 20s; now += 20ms) prove_age(clock, now, 125ms, 190ms);
+  EXPECT_GE(prove_age(clock, 20s, 325ms, 190ms), 514ms);
+}
+
+TEST(FlowClockTest, BoundDoesNotServeAPacketWithAnEarlierStamp) {
+  FlowClock clock;
+  EXPECT_EQ(prove_age(clock, 1s, 100ms, 40ms), 140ms);
+  EXPECT_EQ(prove_age(clock, 1s, 120ms, std::nullopt), std::nullopt);
+}
+
 TEST(FlowClockTest, TranslationThatTheArrivalContradictsProvesNothing) {
   FlowClock clock;
   EXPECT_EQ(prove_age(clock, 1s, 100ms, -101ms), std::nullopt);

@@ -151,6 +151,7 @@ void RelayConnection::record_clock_sample(Instant request_time, const RelayNotic
     min_delay = (round_trip_time - *ticket.max_access_asymmetry - context_.clock.max_local_delay) / 2;
   }
   clock_->add_exchange(request_time, now, state.clock, min_delay, context_.clock);
+  if (primary_) clock_->report_move(now, context_.clock);
 }
 
 size_t RelayConnection::run_maintenance() {
@@ -260,8 +261,13 @@ bool RelayConnection::send_packet(const Packet& packet, const MessageOptions& op
   PacketHeaderBuffer buffer;
   PacketHeader header = packet.header;
   header.translation.reset();
-  if (has_clock())
-    header.translation = clock_->create_uplink_translation(context_.now, get_sender_origin(context_.start_time));
+  if (has_clock()) {
+    header.translation = clock_->create_uplink_translation(context_.now, get_sender_origin(context_.start_time),
+                                                           header.send_time_ms, context_.clock);
+  }
+  // The peer would apply a bound from before the jump.
+  if (!header.translation && header.stream < Stream::kReport && context_.clock.has_recent_jump(context_.now))
+    return false;
   return link_->send_message(context_.now, compressor_.compress_header(context_.now, header, buffer), packet.body,
                              options);
 }
@@ -313,6 +319,7 @@ bool RelayConnection::set_role(PathRole role, bool is_primary) {
   const bool has_primary_changed = std::exchange(primary_, is_primary) != is_primary;
   if (former_role == role && !has_primary_changed) return false;
   if (has_primary_changed) introduction_ = {};
+  if (is_primary) clock_->report_move(context_.now, context_.clock);
   if (!link_) {
     // The first hello's delay spreads the handshakes of a burst of calls.
     if (former_role <= PathRole::kBackground && role > former_role) next_hello_time_ = context_.now;

@@ -84,7 +84,7 @@ class RelayConnection final : private MessageHandler {
   // Whether the relay's kernel has answered a dial over TLS.
   bool has_tcp_connection() const { return context_.config.read_tcp_round_trip_time(address_.remote) > 0us; }
   bool uses_tls() const { return path_.cost.uses_tls; }
-  LinkOffset get_clock_offset() const { return has_clock() ? clock_->get_offset() : LinkOffset{}; }
+  LinkOffset get_clock_offset() const { return has_clock() ? clock_->get_offset(context_.clock) : LinkOffset{}; }
   // other leads to the same relay. Its exchanges then serve this path too, even while this one is dormant.
   void share_clock(const RelayConnection& other) { clock_ = other.clock_; }
   const RelayNotice& get_state() const { return state_; }

@@ -7,7 +7,7 @@ namespace wovenline {
 void CallerSession::add_clock_reading(RelayNotice& state, uint32_t heartbeat_sequence) const {
   if (!worker_.clock) return;
   state.heartbeat_sequence = heartbeat_sequence;
-  state.clock = worker_.clock->create_reading(worker_.now);
+  state.clock = worker_.clock->create_caller_reading(worker_.now);
 }
 
 }  // namespace wovenline

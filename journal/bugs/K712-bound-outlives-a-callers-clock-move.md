@@ -1,0 +1,35 @@
+# K712: a receiver's bound outlived a move of a caller's clock
+
+**Found by** a model-run test of the deadline proof, on real processes.
+
+**How it showed.** After a receiver's clock had stood still for 1 s, every packet of 475 ms was delivered, even minutes later. A suspension of either caller
+that the kernel miscounted by 0.3 s did the same.
+
+**Cause.** The links noticed the move, and told nobody. These keep or pass on a bound:
+
+| Holder | Before | Now |
+|---|---|---|
+| The link that measures the move | Missed it if its delay had grown earlier, because the moved sample still contained the retained bounds | Compares each sample with three recent ones too |
+| The caller's other links | Stale until their own exchange | Widened by `CallClock::move_sum` |
+| The receiver's retained bounds | Lowered only to the least age of the call, which stale translations had reduced to about 0 | Lowered by the move. An age counts as the least only after its route has had 3.9 s to correct it, which also serves senders of 0.3.0. |
+| Packets in the receiver's queue | Kept their proof | Aged by the move, and discarded if a later packet contradicts its own translation |
+| The peer's retained bounds, if the sender's clock gains time | Not told | The sender sets the header's wrong-rate code for 2 s, and for longer while the peer may miss it. Receivers of 0.3.0 obey it too. |
+| A TURN participant's receiver | Not told | Lowered by the standstills that its relay's trunks measure |
+
+A suspension shows as a time without a poll, so it needs no guess. After 1 s of that, no earlier exchange counts, and media waits for a new one. If the link
+that answers first did not exist before, the error is unknown and all retained bounds end. A gateway uses the same client.
+
+**Tests.** `CallerClockErrorTest`, `AccessClockTest`, `FlowClockTest.StaleTranslations*`, two of `FlowReceiverTest`, and
+`RandomClockFaultTest.MovesOfCallersClocksGiveNoFalseBound`. With the detection against recent samples, the report of moves, the restart after a suspension or the confirmed
+age switched off in turn, at least one of them fails. The three original cases deliver no late packet.
+
+**Cost.** After a pause of 1 s or more, media waits for one round trip to a relay. A call whose route gives no credit lives on its retained bound, and loses it if a
+caller's clock has moved, or if no link spans a suspension. For 2 s after a sender's jump its headers are not compressed.
+
+**What failed.** At first, a move on any link counted. A route change on the way to a standby in another region imitates one, and lowered the bounds of
+a healthy primary: 11 of 60 simulated seeds of one searched scenario fell under 98%, against 0 before. A standby's move now counts only if it becomes the primary
+before the old primary has had another exchange: 0 of 60.
+
+**What remains.** Between a receiver's standstill and its next exchange, the timestamps are those of a queue that has drained. Let the first packets that it reads have waited for *P*
+in a world with a standstill, and in another let them arrive as a burst, after a queue of *P* has drained. The first of them has the same stamps in both, and in a third world
+without any fault. The property test allows an error of *P* for that time, and no more.

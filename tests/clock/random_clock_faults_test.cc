@@ -1,0 +1,268 @@
+// Seeded sequences of faults, in which the proven age of every packet is compared with its true age.
+// WOVENLINE_CLOCK_FIRST_SEED and WOVENLINE_CLOCK_SEED_COUNT select other cases than those of CI.
+#include <cstdlib>
+#include <sstream>
+
+#include "clock/clock_network.h"
+#include "support/expected_failure.h"
+
+namespace wovenline {
+namespace {
+
+enum class Fault : uint8_t {
+  kTrunkDelays,
+  kAccessDelays,
+  kFailover,
+  kRestart,
+  kReboot,
+  kRegionReboot,
+  kPause,
+  // The clocks are true up to here.
+  kSuspension,
+  kSenderStandstill,
+  kReceiverStandstill,
+  kRelayStandstill,
+  // The kernels of the second region report false bounds.
+  kHostStep,
+  kRegionStep,
+  kFalseReboot,
+};
+
+constexpr std::chrono::seconds kFaultInterval = 6s;
+constexpr int kFaultCount = 4;
+// Two kernel bounds of up to 8 ms, the jitter of a trunk, and rounding.
+constexpr Duration kMaxCostWithCredit = 25ms;
+
+class RandomClockNetwork final : public ClockNetworkTest {
+ public:
+  // The faults are those up to last_fault.
+  RandomClockNetwork(uint64_t seed, Fault last_fault) {
+    random = Random(seed);
+    first_count_ = 1 + random.draw_below(2);
+    add_hosts(first_count_ + 1 + random.draw_below(3));
+    history_ << "seed " << seed << ", relays " << first_count_ << "+" << hosts.size() - first_count_;
+    for (size_t second = 1; second < hosts.size(); ++second) {
+      for (size_t first = 0; first < second; ++first) set_link(first, second, {250us});
+    }
+    change_trunk_delays();
+    run_for(3s);
+    for (const bool is_reversed : {false, true}) start_running_call(is_reversed);
+    run_calls(kFaultInterval);
+    for (int index = 0; index < kFaultCount; ++index) {
+      inject_fault(static_cast<Fault>(random.draw_below(static_cast<size_t>(last_fault) + 1)));
+      run_calls(kFaultInterval);
+    }
+    // A false bound shows most on another route.
+    change_trunk_delays();
+    run_calls(kFaultInterval);
+  }
+
+  // By how much a proven age was below the true one.
+  Duration get_false_bound() const { return false_bound_; }
+  // Whether the last new calls had the credit of their trunk.
+  bool has_credit() const { return new_call_cost_ <= kMaxCostWithCredit; }
+  std::string get_history() const { return history_.str(); }
+
+ private:
+  void TestBody() override {}
+
+  void check_cost(const Call& call, Duration /*send_time*/) override {
+    const auto allowance = allowances_.find(&call);
+    const bool is_undecidable = allowance != allowances_.end() && now < allowance->second.end_time;
+    const Duration error = -call.cost.value_or(0us) - (is_undecidable ? allowance->second.error : 0us);
+    if (error <= false_bound_) return;
+    if (false_bound_ == 0us) {
+      history_ << "; FALSE at " << to_seconds(now) << " s for " << (call.sender.standbys.empty() ? "new" : "running");
+      if (!call.route.empty()) history_ << " call " << call.route.front() << "-" << call.route.back();
+    }
+    false_bound_ = error;
+  }
+
+  size_t draw_relay(bool is_second_region) {
+    return is_second_region ? first_count_ + random.draw_below(hosts.size() - first_count_)
+                            : random.draw_below(first_count_);
+  }
+  Duration draw_error() { return random.draw_duration(15ms, random.draw_chance(0.5) ? 100ms : 900ms); }
+  Duration draw_signed_error() { return random.draw_chance(0.5) ? draw_error() : -draw_error(); }
+  template <size_t Size>
+  Duration draw_delay(const std::array<int, Size>& delays_ms) {
+    return delays_ms.at(random.draw_below(Size)) * 1ms + random.draw_duration(0ms, 15ms);
+  }
+
+  void start_running_call(bool is_reversed) {
+    Call& call = add_call({draw_relay(is_reversed), draw_relay(!is_reversed)});
+    call.sender.standbys = {draw_relay(is_reversed)};
+    call.receiver.standbys = {draw_relay(!is_reversed)};
+    for (Caller* caller : {&call.sender, &call.receiver}) change_access_delays(*caller);
+    running_calls_.push_back(&call);
+  }
+
+  void change_trunk_delays() {
+    constexpr std::array kDelaysMs{5, 30, 60, 120, 200, 330};
+    trunk_ = {draw_delay(kDelaysMs), draw_delay(kDelaysMs), 5ms};
+    for (size_t first = 0; first < first_count_; ++first) {
+      for (size_t second = first_count_; second < hosts.size(); ++second) set_link(first, second, trunk_);
+    }
+    history_ << "; trunk " << trunk_.forward / 1ms << "/" << trunk_.reverse / 1ms;
+  }
+
+  void change_access_delays(Caller& caller) {
+    constexpr std::array kDelaysMs{1, 10, 10, 40, 150};
+    caller.access = {draw_delay(kDelaysMs), draw_delay(kDelaysMs), 3ms};
+    history_ << "; access " << caller.access.forward / 1ms << "/" << caller.access.reverse / 1ms;
+  }
+
+  void fail_over(Call& call) {
+    const bool is_reversed = call.route.front() >= first_count_;
+    call.route = {draw_relay(is_reversed), draw_relay(!is_reversed)};
+    history_ << "; failover to " << call.route.front() << "-" << call.route.back();
+    replay_time_ = now + random.draw_duration(0ms, 600ms);
+  }
+
+  // A network often differs after a device has slept.
+  void suspend_caller(Call& call, Caller& caller, Duration error) {
+    const Duration duration = random.draw_duration(2s, 5s);
+    history_ << "; " << (&caller == &call.sender ? "sender" : "receiver") << " suspension error " << error / 1ms;
+    stop_caller(caller, duration, duration + error);
+    run_for(duration - 20ms);
+    if (random.draw_chance(0.3)) change_trunk_delays();
+    if (random.draw_chance(0.3)) change_access_delays(caller);
+    if (random.draw_chance(0.3)) fail_over(call);
+  }
+
+  void freeze_caller(Call& call, Caller& caller) {
+    const Duration duration = random.draw_chance(0.3) ? 3s : draw_error();
+    history_ << "; " << (&caller == &call.sender ? "sender" : "receiver") << " standstill " << duration / 1ms;
+    stop_caller(caller, duration, 0s);
+    // Until its next exchange, a receiver has the timestamps of a queue that has drained.
+    if (&caller == &call.receiver)
+      allowances_[&call] = {duration, now + duration + 520ms + caller.access.forward + caller.access.reverse};
+    run_for(duration - 20ms);
+    if (random.draw_chance(0.3)) change_trunk_delays();
+    if (&caller == &call.sender && random.draw_chance(0.5)) fail_over(call);
+  }
+
+  void reboot_relay(size_t index) {
+    hosts[index].error_bound = random.draw_duration(2ms, 8ms);
+    reboot_host(index);
+  }
+
+  void inject_fault(Fault fault) {
+    history_ << "; at " << now / 1ms << " ms";
+    Call& call = *running_calls_.at(random.draw_below(2));
+    Caller& caller = random.draw_chance(0.5) ? call.sender : call.receiver;
+    history_ << ", call " << call.route.front() << "-" << call.route.back();
+    switch (fault) {
+      case Fault::kTrunkDelays:
+        return change_trunk_delays();
+      case Fault::kAccessDelays:
+        return change_access_delays(caller);
+      case Fault::kFailover:
+        return fail_over(call);
+      case Fault::kPause:
+        return suspend_caller(call, caller, 0ms);
+      case Fault::kSuspension:
+        return suspend_caller(call, caller, draw_signed_error());
+      case Fault::kSenderStandstill:
+        return freeze_caller(call, call.sender);
+      case Fault::kReceiverStandstill:
+        return freeze_caller(call, call.receiver);
+      default:
+        return inject_relay_fault(fault);
+    }
+  }
+
+  void inject_relay_fault(Fault fault) {
+    const bool is_second_region = fault >= Fault::kHostStep || random.draw_chance(0.5);
+    const size_t relay = draw_relay(is_second_region);
+    const Duration error = fault == Fault::kRelayStandstill ? draw_error() / 20ms * 20ms + 20ms : draw_signed_error();
+    const bool affects_region = fault == Fault::kRegionReboot || fault >= Fault::kRegionStep;
+    constexpr std::array kNames{"restart",   "reboot",      "region reboot", "", "", "", "", "standstill",
+                                "host step", "region step", "false reboot"};
+    history_ << "; " << kNames.at(static_cast<size_t>(fault) - static_cast<size_t>(Fault::kRestart)) << " of " << relay;
+    if (fault >= Fault::kRelayStandstill) history_ << " by " << error / 1ms;
+    for (size_t index = 0; index < hosts.size(); ++index) {
+      if (affects_region ? (index >= first_count_) != is_second_region : index != relay) continue;
+      if (fault >= Fault::kHostStep) hosts[index].wall_error = error;
+      if (fault == Fault::kRestart) restart_relay(index);
+      if (fault == Fault::kReboot || fault == Fault::kRegionReboot || fault == Fault::kFalseReboot) reboot_relay(index);
+      if (fault == Fault::kRelayStandstill) freeze_host(index, error);
+    }
+  }
+
+  // Each second, two calls start that have no history and almost no access delay, which would hide an error.
+  void run_calls(std::chrono::seconds duration) {
+    for (; duration > 0s; duration -= 1s) {
+      const size_t first = draw_relay(false);
+      const size_t second = draw_relay(true);
+      const std::array calls{&add_call({first, second}), &add_call({second, first})};
+      for (Call* call : calls) call->sender.access = call->receiver.access = {100us};
+      for (const Duration end_time = now + 1s; now < end_time;) {
+        run_for(20ms);
+        if (now < replay_time_) continue;
+        replay_time_ = 24h;
+        for (Call* call : running_calls_) replay_packets(*call);
+      }
+      // The shorter direction always pays half of the asymmetry.
+      const Duration asymmetry = trunk_.forward - trunk_.reverse;
+      new_call_cost_ = std::max(calls[0]->cost.value_or(1h) - std::max(-asymmetry, 0us),
+                                calls[1]->cost.value_or(1h) - std::max(asymmetry, 0us));
+      for (Call* call : calls) call->route.clear();
+    }
+  }
+
+  struct Allowance {
+    Duration error{};
+    Duration end_time{};
+  };
+
+  size_t first_count_ = 0;
+  TestDelays trunk_;
+  std::vector<Call*> running_calls_;
+  std::map<const Call*, Allowance> allowances_;
+  Duration replay_time_ = 24h;
+  Duration false_bound_{};
+  Duration new_call_cost_{};
+  std::ostringstream history_;
+};
+
+uint64_t read_setting(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::stoull(text) : default_value;
+}
+
+struct CaseResults {
+  // One line for each such case.
+  std::string false_bounds;
+  std::string cases_without_credit;
+};
+
+CaseResults play_cases(Fault last_fault) {
+  const uint64_t first_seed = read_setting("WOVENLINE_CLOCK_FIRST_SEED", 1);
+  const uint64_t seed_count = read_setting("WOVENLINE_CLOCK_SEED_COUNT", 200);
+  CaseResults results;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const RandomClockNetwork network(seed, last_fault);
+    if (network.get_false_bound() > 0us) {
+      results.false_bounds +=
+          "false by " + std::to_string(network.get_false_bound() / 1us) + " us: " + network.get_history() + "\n";
+    }
+    if (!network.has_credit()) results.cases_without_credit += "no credit: " + network.get_history() + "\n";
+  }
+  return results;
+}
+
+void expect_no_case(const std::string& cases) { EXPECT_TRUE(cases.empty()) << cases; }
+
+TEST(RandomClockFaultTest, TrueClocksGiveNoFalseBoundAndEndWithCredit) {
+  const CaseResults results = play_cases(Fault::kPause);
+  expect_no_case(results.false_bounds);
+  report_expected_failure(!results.cases_without_credit.empty(), "true clocks get no credit after a reboot");
+}
+
+TEST(RandomClockFaultTest, MovesOfCallersClocksGiveNoFalseBound) {
+  expect_no_case(play_cases(Fault::kReceiverStandstill).false_bounds);
+}
+
+}  // namespace
+}  // namespace wovenline
