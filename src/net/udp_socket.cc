@@ -20,7 +20,8 @@ std::array<uint32_t, SK_MEMINFO_VARS> read_memory_info(int fd) {
 
 UdpSocket::UdpSocket(const UdpSocketOptions& options)
     : file_(open_socket(get_family(options.address.ip), SOCK_DGRAM)),
-      dual_stack_(options.dual_stack && options.address.ip == IpAddress{}) {
+      dual_stack_(options.dual_stack && options.address.ip == IpAddress{}),
+      dont_fragment_(options.dont_fragment) {
   const int fd = check_system_call(file_.get(), "cannot open a UDP socket of this IP family");
   const bool is_ipv4 = options.address.ip.is_ipv4();
   if (!is_ipv4) set_socket_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, !dual_stack_);
@@ -37,6 +38,16 @@ UdpSocket::UdpSocket(const UdpSocketOptions& options)
   bind_socket(fd, options.address);
   local_address_ = get_bound_address(fd);
   min_backlog_size_ = get_receive_buffer_size();
+}
+
+// Routers may fragment IPv4. For IPv6 the kernel does, to the path MTU that ICMP has reported.
+void UdpSocket::allow_fragmentation(bool is_allowed) const {
+  if (!dont_fragment_) return;
+  if (!is_allowed) return forbid_fragmentation(get_fd(), get_family(local_address_.ip));
+  set_socket_option(get_fd(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  if (local_address_.ip.is_ipv4()) return;
+  set_socket_option(get_fd(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_WANT);
+  set_socket_option(get_fd(), IPPROTO_IPV6, IPV6_DONTFRAG, 0);
 }
 
 size_t UdpSocket::get_receive_buffer_size() const {

@@ -47,6 +47,9 @@ class UdpSocket {
   // It also does that for a datagram whose first four bits differ from version.
   bool attach_steering_program(size_t byte_offset, size_t socket_count, uint8_t version = 0) const;
 
+  // While true, suspends UdpSocketOptions::dont_fragment.
+  void allow_fragmentation(bool is_allowed) const;
+
   bool has_gso() const { return has_gso_.load(std::memory_order_relaxed); }
   void disable_gso() { has_gso_ = false; }
 
@@ -54,6 +57,7 @@ class UdpSocket {
   FileDescriptor file_;
   SocketAddress local_address_;
   bool dual_stack_;
+  bool dont_fragment_;
   std::atomic<bool> has_gso_ = false;
   // Half of the kernel's limit on the receive buffer's memory.
   size_t min_backlog_size_ = 0;

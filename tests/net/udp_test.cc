@@ -99,6 +99,27 @@ TEST_P(UdpFamilyTest, ResendsUnsegmentedAfterEioAndStopsUsingGso) {
   EXPECT_EQ(counters.dropped_datagrams, 0);
 }
 
+TEST(SendBatch, OnlyDatagramsWithADeadlineAreFragmented) {
+  const SocketAddress address = parse_address("[::1]:0");
+  std::optional<UdpSocket> sender;
+  try {
+    sender.emplace(UdpSocketOptions{.address = address});
+  } catch (const std::system_error& error) {
+    GTEST_SKIP() << "this machine has no IPv6 loopback address: " << error.what();
+  }
+  const UdpSocket receiver({.address = address});
+  ASSERT_TRUE(set_socket_option(sender->get_fd(), IPPROTO_IPV6, IPV6_MTU, 1280));
+  SendBatch batch;
+  batch.select_socket(*sender);
+  const Instant deadline = read_unslewed_clock() + 1h;
+  for (const auto& [size, time] : {std::pair(1400, deadline), {1400, deadline}, {1410, kNever}, {1472, deadline}})
+    batch.commit_expiring_datagram({receiver.get_local_address()}, size, time);
+  batch.flush_datagrams();
+  const auto has_size = [](size_t expected) { return testing::Field(&Arrival::payload, testing::SizeIs(expected)); };
+  EXPECT_THAT(receive_arrivals(receiver, 3), testing::ElementsAre(has_size(1400), has_size(1400), has_size(1472)));
+  EXPECT_EQ(batch.get_counters().dropped_datagrams, 1);
+}
+
 // Like a preemption inside the system call, after its first message.
 int stall_after_first_message(int fd, mmsghdr* headers, unsigned int count, int flags) {
   const int sent_count = sendmmsg(fd, headers, 1, flags);
