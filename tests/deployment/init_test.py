@@ -58,6 +58,18 @@ class InitTest(ProcessTestCase):
                                      expected_status=2)
         self.assertIn("control.pem does not name 192.0.2.10", refusal.stderr)
 
+    def test_the_check_refuses_a_turn_key_of_another_type(self):
+        self.initialize_mesh()
+        node = self.directory / "mesh/nodes/fra-0"
+        for name, key_type in ("rsa", "rsa:2048"), ("edwards", "ed25519"):
+            self.run_command("openssl", "req", "-x509", "-newkey", key_type, "-nodes", "-subj", "/CN=turn",
+                             "-keyout", node / f"{name}.key", "-out", node / f"{name}.pem")
+        with open(node / "relay.toml", "a") as config:
+            config.write('[turn_tls]\nlisten = ["127.0.0.1:5349"]\n'
+                         'certificate_file = "edwards.pem"\nkey_file = "rsa.key"\n')
+        refusal = self.run_wovenline("relay", "--config", node / "relay.toml", "--check", expected_status=2)
+        self.assertIn("edwards.pem with the key", refusal.stderr)
+
     def test_secrets_are_random_private_and_only_where_needed(self):
         output = self.initialize_mesh().stdout
         self.initialize_mesh(name="other")

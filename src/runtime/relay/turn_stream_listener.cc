@@ -52,6 +52,9 @@ std::shared_ptr<asio::ssl::context> load_tls_context(const TlsFiles& files) try 
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   context->use_certificate_chain_file(files.certificate_file);
   context->use_private_key_file(files.key_file, asio::ssl::context::pem);
+  // OpenSSL keeps a key of another type beside the certificate, and every handshake then fails.
+  if (SSL_CTX_check_private_key(context->native_handle()) != 1)
+    throw boost::system::system_error(static_cast<int>(ERR_get_error()), asio::error::get_ssl_category());
   return context;
 } catch (const boost::system::system_error& error) {
   throw InputError(fmt::format("cannot load the certificate {} with the key {}: {}", files.certificate_file.string(),
