@@ -7,6 +7,8 @@ namespace {
 
 // libwebrtc checks its selected pair every 2.5 s.
 constexpr Duration kPairTimeout = 3s;
+// A client that sends media, or is connecting, has used its allocation within this time.
+constexpr Duration kIdleAllocationTime = 1s;
 // The client has selected the pair of a takeover by then.
 constexpr Duration kReturnDelay = 500ms;
 // The client checks other pairs once its own has been silent for 2.5 s, and gives that up after 15 s.
@@ -105,6 +107,7 @@ bool IcePairSelector::record_check(Instant now, const IcePair& pair, const StunM
   if (!admit_check(pair, username)) return false;
   if (transactions_.size() == kMaxIceTransactionCount) transactions_.pop_front();
   transactions_.push_back({check.transaction_id, pair});
+  if (!is_steered_) follow_connecting_client(now, pair, username);
   if (Generation* generation = find_generation(username)) {
     if (pair.peer.port == offered_port_) {
       offered_port_.reset();
@@ -128,6 +131,15 @@ bool IcePairSelector::record_check(Instant now, const IcePair& pair, const StunM
   return true;
 }
 
+// The passive side of DTLS sends nothing but STUN until it has received, and its former allocation may be dead.
+void IcePairSelector::follow_connecting_client(Instant now, const IcePair& pair, const std::string& username) {
+  const Generation* generation = find_generation(username);
+  if (generation != nullptr && (generation->has_data || generation != &generations_.back())) return;
+  if (data_pair_.allocation != nullptr && now - data_pair_.allocation->payload_time < kIdleAllocationTime) return;
+  data_pair_ = pair;
+  sending_pair_ = {};
+}
+
 // The response shows that the client has the pair, and so takes media on it.
 void IcePairSelector::record_response(const IcePair& pair) {
   for (Generation& generation : generations_) {
@@ -144,8 +156,10 @@ void IcePairSelector::change_sending_pair(const IcePair& pair) {
   sending_pair_ = pair;
   if (is_steered_) return;
   data_pair_ = pair;
-  if (Generation* generation = find_generation(allocations_[pair.allocation->relayed_address.port].username))
+  if (Generation* generation = find_generation(allocations_[pair.allocation->relayed_address.port].username)) {
     generation->pair = pair;
+    generation->has_data = true;
+  }
 }
 
 void IcePairSelector::remove_allocation(const TurnAllocation& allocation) {

@@ -62,6 +62,8 @@ class IcePairSelector {
     uint16_t network_cost = 0;
     bool is_peer_moved = false;
     bool has_response = false;
+    // Only of a client that is not steered: it has sent a payload other than STUN.
+    bool has_data = false;
     // The client gets nothing on it, so that it changes to the pairs of an ICE restart.
     bool is_retired = false;
   };
@@ -93,6 +95,7 @@ class IcePairSelector {
   void cancel_restart();
   // Returns false if the generation of the check is retired.
   bool admit_check(const IcePair& pair, const std::string& username);
+  void follow_connecting_client(Instant now, const IcePair& pair, const std::string& username);
   IcePair select_check_pair(Instant now, const std::string& username);
   Generation* find_generation(const std::string& username);
   void add_generation(Generation generation);

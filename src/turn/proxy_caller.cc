@@ -190,7 +190,8 @@ void ProxyCaller::skip_video(size_t packet_count) {
   worker_.counters[static_cast<size_t>(RelayCounter::kShedPackets)] += packet_count;
 }
 
-void ProxyCaller::seal_and_send(Instant arrival_time, Stream stream, Bytes payload) {
+void ProxyCaller::seal_and_send_to(const AttachmentList& peer_relays, Instant arrival_time, Stream stream,
+                                   Bytes payload) {
   const Instant origin = get_sender_origin(context_.start_time);
   Packet packet{{.stream = stream,
                  .sender = context_.ticket.participant,
@@ -198,7 +199,7 @@ void ProxyCaller::seal_and_send(Instant arrival_time, Stream stream, Bytes paylo
                  .epoch = context_.instance.id,
                  .sequence = static_cast<uint16_t>(++sent_counts_[static_cast<size_t>(stream)]),
                  .delay_ahead = kClockErrorAllowance,
-                 .alternates = peer_.get_relays()}};
+                 .alternates = peer_relays}};
   PacketHeader& header = packet.header;
   if (stream != Stream::kReport) header.delay_ahead += peer_.get_report().access_round_trip_time;
   if (is_video(stream)) header.rank = shaper_.record_sent_packet(context_.now, payload.size());
@@ -269,7 +270,12 @@ bool ProxyCaller::is_report_due() const {
                                      (report_time_ < mute_time && mute_time <= context_.now));
 }
 
-void ProxyCaller::send_report() {
+void ProxyCaller::introduce_to_peer(const AttachmentList& peer_relays) {
+  context_.now = worker_.now;
+  if (presence_.sends_reports && peer_relays.front() != peer_.get_primary_relay()) send_report_to(peer_relays);
+}
+
+void ProxyCaller::send_report_to(const AttachmentList& peer_relays) {
   report_time_ = context_.now;
   PeerReport report = start_peer_report(context_, peer_, receiver_, status_);
   report.relays = context_.relays;
@@ -282,7 +288,7 @@ void ProxyCaller::send_report() {
   report.access_round_trip_time = kTurnAccessAllowance;
   std::copy_n(sent_counts_.begin(), kLayerCount, report.sent_counts.begin());
   MessageBuffer buffer;
-  seal_and_send(context_.now, Stream::kReport, encode_message(PeerMessage{report}, buffer));
+  seal_and_send_to(peer_relays, context_.now, Stream::kReport, encode_message(PeerMessage{report}, buffer));
 }
 
 void ProxyCaller::update_heartbeat() {

@@ -55,6 +55,10 @@ class ProxyCaller final : public CallerLink {
   // In place of that, if the other relay serves the client. Its instance has started at successor_time.
   void detach_moved_caller(Instant successor_time);
   void set_relays(const TurnTerms& terms);
+  const AttachmentList& get_peer_relays() const { return peer_.get_relays(); }
+  // The other relay's instance knows the peer at these relays. If both participants move at once, each new instance
+  // hears only the other's old one.
+  void introduce_to_peer(const AttachmentList& peer_relays);
 
   void prefetch_send_state() const;
   void set_presence(const Presence& presence);
@@ -79,13 +83,17 @@ class ProxyCaller final : public CallerLink {
   bool intercept_packet(const Packet& packet) override { return listener_->intercept_packet(packet); }
   void handle_close() override;
 
-  void seal_and_send(Instant arrival_time, Stream stream, Bytes payload);
+  void seal_and_send(Instant arrival_time, Stream stream, Bytes payload) {
+    seal_and_send_to(peer_.get_relays(), arrival_time, stream, payload);
+  }
+  void seal_and_send_to(const AttachmentList& peer_relays, Instant arrival_time, Stream stream, Bytes payload);
   bool is_video_declined(Bytes payload) const;
   void skip_video(size_t packet_count);
   void update_status();
   void update_shaper();
   bool is_report_due() const;
-  void send_report();
+  void send_report() { send_report_to(peer_.get_relays()); }
+  void send_report_to(const AttachmentList& peer_relays);
   bool is_status_frozen() const;
   void update_heartbeat();
   void send_heartbeat();

@@ -28,10 +28,12 @@ struct ServingNotice {
   Kind kind = Kind::kServing;
   // Of the sender's instance.
   std::optional<uint32_t> uptime_ms;
+  // As the sender knows them, the peer's primary first.
+  AttachmentList peer_relays;
 
   auto tie_fields() {
     return std::tuple(field<1>(peer_check), field<2>(requests_takeover), field<3>(is_steered), field<4>(is_stopping),
-                      field<5>(kind), field<6>(uptime_ms));
+                      field<5>(kind), field<6>(uptime_ms), field<7>(peer_relays));
   }
 };
 

@@ -179,6 +179,11 @@ void TurnSession::handle_notice(ServingNotice notice) {
     return;
   }
   unanswered_check_time_ = kNever;
+  if (!notice.peer_relays.empty()) {
+    grant_.terms.peer_relays = notice.peer_relays;
+    has_peer_hint_ = state_ != State::kStandby;
+    if (has_peer_hint_) request_poll();
+  }
   if (state_ == State::kStandby) {
     peer_check_ = std::move(notice.peer_check);
     if (const auto check = decode_ice_message(peer_check_); check && notice.is_steered) pairs_.adopt_generation(*check);
@@ -321,6 +326,7 @@ std::optional<Instant> TurnSession::poll(ClientSink& sink) {
   }
   is_queued_ = false;
   if (next_state_) enter_state(*next_state_);
+  if (std::exchange(has_peer_hint_, false)) caller_->introduce_to_peer(grant_.terms.peer_relays);
   for (Bytes payload; !(payload = caller_->pop_payload(sink)).empty();) deliver_payload(payload, sink);
   if (worker_.now - update_time_ >= kUpdateInterval) {
     update_time_ = worker_.now;
@@ -375,16 +381,20 @@ void TurnSession::send_periodic_messages(DatagramSink& sink) {
 
 void TurnSession::send_notice() {
   const Instant now = worker_.now;
-  const bool is_due = payload_time_ > std::max(notice_time_, now - kActivityTime - kUpdateInterval) &&
-                      (now - notice_time_ >= kNoticeInterval || worker_.is_draining());
+  const AttachmentList& peer_relays = caller_->get_peer_relays();
+  const bool is_due =
+      payload_time_ > std::max(notice_time_, now - kActivityTime - kUpdateInterval) &&
+      (now - notice_time_ >= kNoticeInterval || worker_.is_draining() || peer_relays.front() != announced_peer_relay_);
   if (!std::exchange(owes_notice_, false) && !is_due) return;
   notice_time_ = now;
+  announced_peer_relay_ = peer_relays.front();
   sibling_.send_notice(
       {.peer_check = peer_check_,
        .requests_takeover = state_ == State::kServing && worker_.should_move_callers() && pairs_.is_steered(),
        .is_steered = pairs_.is_steered(),
        .is_stopping = worker_.is_draining(),
-       .uptime_ms = (now - caller_->get_start_time()) / 1ms});
+       .uptime_ms = (now - caller_->get_start_time()) / 1ms,
+       .peer_relays = peer_relays});
 }
 
 }  // namespace wovenline

@@ -115,6 +115,10 @@ class TurnSession final : ProxyCaller::Listener {
   Instant check_time_ = kDistantPast;
   // The sibling has asked for a notice.
   bool owes_notice_ = false;
+  // The peer's primary, as of the last notice that this relay has sent.
+  RelayId announced_peer_relay_ = kNoRelay;
+  // A notice has named the peer's relays, which poll passes on to caller_.
+  bool has_peer_hint_ = false;
   Instant notice_time_ = kDistantPast;
   Instant keepalive_time_ = kDistantPast;
 };

@@ -333,6 +333,18 @@ TEST_F(TurnIdleClientTest, ReceivesBetweenItsKeepalivesAndIsNotDegraded) {
   EXPECT_TRUE(take_status_changes().empty());
 }
 
+TEST_F(TurnIdleClientTest, ReceivesOnTheAllocationOfANewConnectionAfterItsCrash) {
+  mesh_.run_for(2s);
+  TurnTestClient& successor = mesh_.add_client(1, first_.credential);
+  ASSERT_EQ(successor.allocate_address(), kNone);
+  ASSERT_EQ(successor.bind_channel(second_.relayed_address), kNone);
+  successor.send_channel_data(encode_stun({.username = "second2:first2"}));
+  second_.send_channel_data(record_);
+  mesh_.run_for(100ms);
+  ASSERT_EQ(successor.deliveries.size(), 1);
+  EXPECT_EQ(successor.deliveries[0].payload, record_);
+}
+
 TEST_F(TurnIdleClientTest, IsReportedAfterAMissingKeepaliveAndLostAfterTwo) {
   mesh_.run_for(32s);
   EXPECT_EQ(take_status_changes().at(0).reason, StatusReason::kNoRelay);

@@ -363,6 +363,30 @@ TEST_F(TurnFailoverTest, OnlyTheServingRelayListsTheClient) {
   }
 }
 
+TEST_F(TurnFailoverTest, ClientsThatLeaveASharedRelayTogetherReachEachOtherAtTheStandby) {
+  // By participant, at relay 1 and at relay 3.
+  std::array<std::array<TurnTestClient*, 2>, 2> clients{};
+  for (const ParticipantIndex index : {0, 1}) {
+    const TurnCredential credential = TurnMesh::make_credential(mesh_.issue_ticket(6, index, {1, 3}, {1, 3}));
+    clients[index] = {&add_allocation(1, primary_, credential), &add_allocation(3, primary_, credential)};
+  }
+  for (const ParticipantIndex index : {0, 1}) {
+    for (TurnTestClient* client : clients[index]) client->bind_channel(clients[index ^ 1][0]->relayed_address);
+  }
+  for (int round = 0; round < 2; ++round) {
+    clients[0][0]->send_channel_data(make_check("second:first", 1));
+    clients[1][0]->send_channel_data(make_check("first:second", 2));
+    send_media(mesh_, {clients[0][0], clients[1][0]}, 1500ms);
+  }
+  mesh_.get_relay(1).begin_drain();
+  send_media(mesh_, {clients[0][0], clients[1][0]}, 500ms);
+  // The controlling agent moves, and the controlled one follows only media on the offered pair.
+  send_media(mesh_, {clients[0][1], clients[1][0]}, 1s);
+  const ByteVector packet = make_rtp_packet(TurnMesh::kAudioType, 1);
+  clients[0][1]->send_channel_data(packet);
+  EXPECT_TRUE(has_arrived(*clients[1][1], packet));
+}
+
 TEST(TurnFailover, StandbyKeepsForwardingForAClientThatIsNotSteered) {
   TurnMesh mesh("abab");
   const TurnCredential credential = TurnMesh::make_credential(mesh.issue_ticket(5, 0, {1, 3}, {2}));
