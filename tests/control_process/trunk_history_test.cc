@@ -1,3 +1,5 @@
+#include "runtime/control/trunk_history.h"
+
 #include "control_process/supervision_fixture.h"
 
 namespace wovenline {
@@ -25,6 +27,13 @@ class TrunkHistoryTest : public SupervisionTest {
     });
   }
 };
+
+TEST(TrunkHistoryFormatTest, DeeplyNestedVersionIsRefused) {
+  constexpr size_t kDepth = 1'000'000;
+  const auto document =
+      nlohmann::json::parse(R"({"version":)" + std::string(kDepth, '[') + std::string(kDepth, ']') + "}");
+  EXPECT_THROW(TrunkHistory::from_json(document), std::exception);
+}
 
 TEST_F(TrunkHistoryTest, ErasedNodeLearnsACutLinkFromItsPeersAndEmptyFilesForgetIt) {
   create_cluster();

@@ -20,8 +20,9 @@ bool add_pair(std::set<Pair>& pairs, const Pair& ends) {
 }  // namespace
 
 TrunkHistory TrunkHistory::from_json(const nlohmann::json& document) {
-  if (document.at("version") != kFormatVersion)
-    throw std::runtime_error("unsupported version " + document.at("version").dump());
+  // dump would recurse into a nested value.
+  if (const auto version = document.at("version").get<int64_t>(); version != kFormatVersion)
+    throw std::runtime_error("unsupported version " + std::to_string(version));
   TrunkHistory history;
   document.at("trunks").get_to(history.trunks_);
   document.at("region_links").get_to(history.region_links_);

@@ -40,8 +40,13 @@ void search_file(const fs::path& path, const std::string& call_name, const Progr
   // Parsing every line would take a minute per gigabyte.
   const std::string quoted_name = json(call_name).dump(-1, ' ', false, json::error_handler_t::replace);
   std::string line(kMaxLineSize, '\0');
-  while (file.getline(line.data(), kMaxLineSize)) {
+  while (file.getline(line.data(), kMaxLineSize) || (!file.eof() && !file.bad() && fs::is_regular_file(path))) {
     report_progress();
+    // A longer line is damaged, as by the zeros that a power cut leaves. It is read in pieces that are no records.
+    if (file.fail()) {
+      file.clear();
+      continue;
+    }
     if (std::strstr(line.c_str(), quoted_name.c_str()) == nullptr) continue;
     const json record = json::parse(line.c_str(), nullptr, false);
     if (record.contains("internal_id") && record.value("call_id", json()) == call_name)
