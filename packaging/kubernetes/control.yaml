@@ -11,7 +11,7 @@ spec:
     matchLabels: &labels {app.kubernetes.io/name: wovenline, app.kubernetes.io/component: control}
   # No node is ready until all of them have started. Updates still take one at a time.
   podManagementPolicy: Parallel
-  # The event stream needs 25 s between one node's return and the stop of the others.
+  # A crash of the other nodes then leaves no gap in the event stream.
   minReadySeconds: 25
   template:
     metadata:

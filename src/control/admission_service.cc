@@ -431,6 +431,7 @@ class AdmissionService::Implementation {
   std::optional<BatchWaiters> taken_waiters;
   std::vector<RelayRemoval> waiting_removals;
   bool taken_batch_is_write = false;
+  Instant taken_batch_time;
   bool heartbeat_requested = false;
 
   Instant poll_time = kDistantPast;
@@ -455,7 +456,9 @@ bool AdmissionService::apply_parsed_batch(const ParsedBatch& batch) {
   if (is_leader()) return false;
   const std::shared_ptr<const RelayDirectory> previous = self.ledger.get_directory();
   const bool starts_load = self.ledger.get_applied_sequence() == 0;
+  self.ledger.set_min_admission_time(self.call_histories.get_ledger_time());
   if (!self.ledger.apply_parsed_batch(batch)) return false;
+  self.call_histories.record_applied_sequence(batch.sequence);
   if (starts_load && self.ledger.get_applied_sequence() > self.cleared_sequence + 1) self.quality_store.forget_names();
   if (previous == self.ledger.get_directory()) return true;
   if (*previous == *self.ledger.get_directory()) self.membership.forget_unlisted_relays(self.poll_time);
@@ -516,6 +519,7 @@ void AdmissionService::submit_request(Instant now, MeshTime wall_time, const Cal
     return callback(make_error_reply(CallOutcome::kInvalid, "invalid_request", std::move(*problem)));
   }
   if (!self.check_can_decide(callback)) return;
+  self.call_histories.observe_time(now);
   self.reply_when_confirmed(self.decide_request(now, self.correct_wall_time(now, wall_time), request),
                             std::move(callback));
 }
@@ -577,6 +581,7 @@ std::optional<LedgerBatch> AdmissionService::take_batch() {
   if (self.taken_waiters || (!is_write && self.open_waiters.get_count() == 0)) return std::nullopt;
   self.taken_waiters = std::exchange(self.open_waiters, {});
   self.taken_batch_is_write = is_write;
+  self.taken_batch_time = self.call_histories.get_observed_time();
   self.heartbeat_requested = false;
   return is_write ? self.ledger.take_batch() : LedgerBatch{.sequence = get_applied_sequence() + 1};
 }
@@ -589,8 +594,10 @@ std::vector<ConfirmationCallback> AdmissionService::confirm_batch_and_take_waite
   Implementation& self = *implementation_;
   std::optional<BatchWaiters> waiters = std::exchange(self.taken_waiters, std::nullopt);
   if (!waiters) return {};
+  record_ledger_head(self.taken_batch_time, get_applied_sequence());
   if (self.taken_batch_is_write) self.ledger.confirm_batch();
   for (const auto& action : waiters->actions) action();
+  self.call_histories.record_applied_sequence(get_applied_sequence());
   return std::move(waiters->requests);
 }
 
@@ -606,14 +613,11 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   const uint32_t reserved_caller_count = self.ledger.get_reservations().get_caller_count(report.contact.id);
   const RelayState* state = self.registry.find_relay(report.contact.id);
   const bool is_first_report = state == nullptr || state->report.incarnation != report.incarnation;
-  if (state != nullptr && report.lost_status_change_count > state->report.lost_status_change_count)
-    self.call_histories.record_loss();
   if (!self.registry.record_report(now, report, reserved_caller_count))
     return reject_report(ReportRejection::kDirectoryFull);
+  self.call_histories.add_report(now, report, self.registry);
   for (const CallQuality& quality : report.ended_calls)
     add_session(now, {report.contact.id, self.get_event_time(report.contact.id, quality.session.age_ms), quality});
-  for (const CallerStatusChange& change : report.status_changes)
-    self.call_histories.add_status_change({change, self.get_event_time(report.contact.id, change.age_ms), now});
   self.turn_callers.record_report(now, report);
   if (!is_leader()) return std::nullopt;
   self.membership.register_report(report);
@@ -641,6 +645,7 @@ void AdmissionService::record_refused_report(Instant now, std::optional<RelayId>
 
 void AdmissionService::poll(Instant now) {
   implementation_->poll_time = now;
+  implementation_->call_histories.observe_time(now);
   // A follower keeps its view too, so that it knows the recent bottlenecks when it becomes the leader.
   implementation_->planner.refresh_view(now);
   implementation_->membership.observe_relays(now);
@@ -658,14 +663,13 @@ void AdmissionService::poll(Instant now) {
 
 EndedCalls AdmissionService::take_ended_calls(Instant now, bool has_current_ledger) {
   Implementation& self = *implementation_;
+  self.call_histories.observe_time(now);
   self.call_histories.set_ledger_current(has_current_ledger);
-  if (has_current_ledger) self.ledger.set_min_admission_time(now - CallHistoryTable::kMaxAdmissionDelay);
   EndedCalls ended = self.call_histories.take_ended_calls(now, self.ledger, self.registry);
   // The last primary of a participant may have crashed, or reported before this node had loaded the call.
   for (const CallHistory& call : ended.calls) {
     for (const ParticipantIndex index : {0, 1}) {
-      if (const auto total = call.qualities[index].get_total())
-        self.quality_store.add_record(call.record->call_id, index, *total);
+      if (const auto total = call.get_total(index)) self.quality_store.add_record(call.record->call_id, index, *total);
     }
   }
   return ended;
@@ -673,11 +677,11 @@ EndedCalls AdmissionService::take_ended_calls(Instant now, bool has_current_ledg
 
 void AdmissionService::add_session(Instant now, const ReportedSession& session) {
   Implementation& self = *implementation_;
-  const auto totals = self.call_histories.add_session(now, session);
-  if (!totals[0] && !totals[1]) return;
   const CallId call_id = session.quality.call_id;
-  if (const CallEntry* entry = self.ledger.get_calls().find_by_id(call_id))
-    self.quality_store.add_call(entry->get_record());
+  const CallEntry* entry = self.ledger.get_calls().find_by_id(call_id);
+  const auto totals = self.call_histories.add_session(now, session, entry);
+  if (!totals[0] && !totals[1]) return;
+  if (entry != nullptr) self.quality_store.add_call(entry->get_record());
   for (const ParticipantIndex index : {0, 1}) {
     if (const auto& total = totals[index]) self.quality_store.add_record(call_id, index, *total);
   }
@@ -686,6 +690,12 @@ void AdmissionService::add_session(Instant now, const ReportedSession& session) 
 LiveSessionPage AdmissionService::list_live_sessions(CallId first_call_id) {
   return implementation_->call_histories.list_live_sessions(first_call_id);
 }
+
+void AdmissionService::record_ledger_head(Instant time, uint64_t sequence) {
+  implementation_->call_histories.record_ledger_head(time, sequence);
+}
+
+CallHistoryTable& AdmissionService::get_call_histories() { return implementation_->call_histories; }
 
 size_t AdmissionService::get_call_count() const { return get_ledger().get_calls().get_call_count(); }
 

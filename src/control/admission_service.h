@@ -108,6 +108,8 @@ class AdmissionService {
   EndedCalls take_ended_calls(Instant now, bool has_current_ledger = false);
   void add_session(Instant now, const ReportedSession& session);
   LiveSessionPage list_live_sessions(CallId first_call_id);
+  void record_ledger_head(Instant time, uint64_t sequence);
+  CallHistoryTable& get_call_histories();
 
  private:
   class Implementation;

@@ -1,5 +1,7 @@
 #include "control/call_history.h"
 
+#include <utility>
+
 #include "common/limit_counter.h"
 
 namespace wovenline {
@@ -7,10 +9,12 @@ namespace {
 
 // A relay ends the session of a silent caller after 10 s, and then reports it.
 constexpr Duration kSessionWaitTime = 15s;
-// From a deletion to its commit, the revocation in the reply to one report, and the sessions in the next.
-constexpr Duration kRevocationWaitTime = 2s;
-// A leader appends more often than this, even while nothing changes.
-constexpr Duration kMaxBatchInterval = 2s;
+// A deletion that is known less precisely has an estimated time.
+constexpr Duration kMaxDeletionTimeError = 2s;
+// A node whose ledger is older may have missed records that no relay and no peer announces any more.
+constexpr Duration kMaxLedgerAge = 10min;
+// Four minutes of lag. Dropping the oldest only postpones ledger_time_.
+constexpr size_t kMaxLedgerHeadCount = 512;
 // A node that reloads its ledger can miss a deletion, so the entry of a live call is checked this often.
 constexpr Duration kLiveCheckInterval = 5min;
 // A relay that is cut off repeats its sessions for this long.
@@ -34,74 +38,87 @@ size_t count_expected_sessions(const CallHistory& history) {
   return history.qualities[0].count_sessions() + history.qualities[1].count_sessions();
 }
 
-size_t count_unreported_sessions(const CallHistory& history) {
-  const size_t expected_count = count_expected_sessions(history);
-  return expected_count - std::min(expected_count, history.sessions.size() + history.omitted_session_count);
-}
-
 // A primary that a caller has lost may report after the one on which it closed the call.
 bool has_all_sessions(const CallHistory& history) {
   std::array<bool, 2> has_closed{};
-  for (const auto& [relay, end_time, quality] : history.sessions)
-    has_closed[quality.participant] |= quality.session.end == SessionEnd::kClosed;
+  for (const ReportedSession& reported : history.sessions)
+    has_closed[reported.quality.participant] |= reported.quality.session.end == SessionEnd::kClosed;
   return has_closed[0] && has_closed[1] && count_unreported_sessions(history) == 0;
-}
-
-// Whether the state of each relay of the call satisfies predicate.
-template <typename Predicate>
-bool check_call_relays(const CallHistory& history, const RelayRegistry& registry, Predicate predicate) {
-  const auto check_relay = [&](RelayId relay) {
-    const RelayState* state = registry.find_relay(relay);
-    return state != nullptr && predicate(*state);
-  };
-  return std::ranges::all_of(history.sessions, check_relay, &ReportedSession::relay) &&
-         check_relay(history.record->placement[0].front()) && check_relay(history.record->placement[1].front());
-}
-
-// A participant that closed the call may have opened it again, which only the end of that session shows. A relay that
-// was cut off gets the revocation only in the reply to its overdue report.
-bool has_all_reports(const CallHistory& history, const RelayRegistry& registry) {
-  return check_call_relays(history, registry, [&](const RelayState& state) {
-    return state.report_time >= std::max(history.deletion_time, state.overdue_report_time) + kRevocationWaitTime;
-  });
-}
-
-// A relay that crashes reports none of its sessions, so only relays without a gap in their reports exclude one.
-bool excludes_further_session(const CallHistory& history, ParticipantIndex participant, const RelayRegistry& registry) {
-  const ReportedSession* last_session = nullptr;
-  for (const ReportedSession& session : history.sessions) {
-    if (session.quality.participant == participant && session.quality.session.end != SessionEnd::kMoved &&
-        (last_session == nullptr || session.end_time >= last_session->end_time))
-      last_session = &session;
-  }
-  const Instant start_time = last_session != nullptr ? last_session->end_time : history.min_admission_time;
-  const auto has_reported_since = [&](RelayId relay) {
-    return registry.has_complete_reports(relay, start_time) &&
-           registry.find_relay(relay)->report_time >= history.deletion_time + kRevocationWaitTime;
-  };
-  return last_session != nullptr && last_session->quality.session.end == SessionEnd::kClosed
-             ? has_reported_since(last_session->relay)
-             : std::ranges::all_of(history.record->placement[participant], has_reported_since);
-}
-
-CallHistory finalize_history(CallHistory history, const RelayRegistry& registry) {
-  history.omitted_session_count += count_unreported_sessions(history);
-  history.is_complete = history.omitted_session_count == 0 && excludes_further_session(history, 0, registry) &&
-                        excludes_further_session(history, 1, registry);
-  return history;
 }
 
 // A relay that was cut off may have a backlog of sessions.
 bool has_timely_reports(const CallHistory& history, const RelayRegistry& registry) {
-  return check_call_relays(history, registry,
-                           [&](const RelayState& state) { return state.overdue_report_time < history.deletion_time; });
+  const auto is_timely = [&](RelayId relay) {
+    const RelayState* state = registry.find_relay(relay);
+    return state != nullptr && state->overdue_report_time < history.deletion_time;
+  };
+  return std::ranges::all_of(history.sessions, is_timely, &ReportedSession::relay) &&
+         is_timely(history.record->placement[0].front()) && is_timely(history.record->placement[1].front());
+}
+
+void estimate_deletion_time(CallHistory& history) {
+  const auto [min_time, max_time] = history.deletion_span;
+  history.is_deletion_time_estimated = max_time - min_time > kMaxDeletionTimeError;
+  if (!history.is_deletion_time_estimated) return;
+  Instant time = min_time;
+  for (const ReportedSession& session : history.sessions) time = std::max(time, session.end_time);
+  if (time != kDistantPast) history.deletion_time = std::min(time, max_time);
+}
+
+std::optional<ReceptionCounts> get_known_total(const CallHistory& history, ParticipantIndex participant) {
+  return history.qualities[participant].has_left() ? history.get_total(participant) : std::nullopt;
 }
 
 }  // namespace
 
+void HistoryCheckpoint::shift_times(Instant new_time) {
+  const Duration shift = new_time - std::exchange(time, new_time);
+  // The codec limits the magnitude of a time, and so changes kDistantPast.
+  const auto shift_time = [&](Instant& value) {
+    value = value.time_since_epoch() < kDistantPast.time_since_epoch() / 4 ? kDistantPast : value + shift;
+  };
+  shift_time(min_admission_time);
+  for (RelayCoverage& relay : relays) {
+    for (RelayRecordStream& stream : relay.streams) {
+      shift_time(stream.position.change_time);
+      shift_time(stream.complete_time);
+    }
+    for (CoverageGap& gap : relay.gaps) {
+      shift_time(gap.span.start_time);
+      shift_time(gap.span.end_time);
+    }
+  }
+}
+
 // Every live call has an entry once it has failed over. Taken entries are kept only in the first half of the table.
 CallHistoryTable::CallHistoryTable(Instant now, size_t max_calls)
-    : max_entry_count_(2 * (max_calls + kEndedCallAllowance)), start_time_(now), last_take_time_(now) {}
+    : max_entry_count_(2 * (max_calls + kEndedCallAllowance)), start_time_(now), coverage_(now), observed_time_(now) {}
+
+void CallHistoryTable::observe_time(Instant now) {
+  observed_time_ = std::max(observed_time_, now);
+  for (const CallId call_id : std::exchange(undated_deletions_, {})) {
+    if (const auto entry = entries_.find(call_id); entry != entries_.end())
+      entry->second.history.deletion_span.end_time = observed_time_;
+  }
+}
+
+void CallHistoryTable::add_report(Instant now, const LoadReport& report, const RelayRegistry& registry) {
+  observe_time(now);
+  const uint64_t first_new_number = coverage_.add_report(now, report, registry);
+  const Instant send_time = now - registry.find_relay(report.contact.id)->report_delay;
+  for (const CallerStatusChange& change : report.status_changes) {
+    add_status_change({.change = change,
+                       .time = send_time - change.age_ms * 1ms,
+                       .arrival_time = now,
+                       .is_repeated = change.record_id - report.incarnation < first_new_number});
+  }
+  // A relay that has long had the leader's replies has had the revocation of each deleted call.
+  if (report.record_range && report.record_range->leader_contact_duration > 2 * kSessionWaitTime) return;
+  for (const ActiveCall& call : report.active_calls) {
+    if (const auto entry = entries_.find(call.call_id); entry != entries_.end() && entry->second.history.record)
+      entry->second.history.record_listing(report.contact.id, now);
+  }
+}
 
 CallHistoryTable::Entry* CallHistoryTable::find_or_add_entry(CallId call_id) {
   if (entries_.size() < max_entry_count_ || entries_.contains(call_id)) return &entries_[call_id];
@@ -122,17 +139,20 @@ void CallHistoryTable::schedule_check(Instant earliest_time, CallId call_id, Ent
   checks_.emplace(entry.check_time, entry.deletion_number, call_id);
 }
 
-std::array<std::optional<ReceptionCounts>, 2> CallHistoryTable::add_session(Instant now,
-                                                                            const ReportedSession& session) {
+std::array<std::optional<ReceptionCounts>, 2> CallHistoryTable::add_session(Instant now, const ReportedSession& session,
+                                                                            const CallEntry* call) {
   const CallQuality& quality = session.quality;
   Entry* entry = find_or_add_entry(quality.call_id);
   std::array<std::optional<ReceptionCounts>, 2> totals;
   if (entry == nullptr) {
+    coverage_.add_dropped_session(session.relay, session.end_time);
     if (ParticipantQuality().add_record(quality)) totals[quality.participant] = quality.counts;
     return totals;
   }
   const size_t expected_count = count_expected_sessions(entry->history);
   auto& qualities = entry->history.qualities;
+  uint32_t& omitted_count = entry->history.dropped_session_counts[quality.participant];
+  omitted_count = std::max(omitted_count, session.dropped_session_count);
   qualities[quality.participant].add_record(quality);
   qualities[quality.participant ^ 1].add_peer_counts(quality.counts);
   std::vector<ReportedSession>& sessions = entry->history.sessions;
@@ -143,20 +163,23 @@ std::array<std::optional<ReceptionCounts>, 2> CallHistoryTable::add_session(Inst
     const auto is_same_caller = [&](const auto& other) { return other.quality.participant == quality.participant; };
     if (std::count_if(sessions.begin(), sessions.end(), is_same_caller) == kMaxSessionsPerParticipant) {
       sessions.erase(std::find_if(sessions.begin(), sessions.end(), is_same_caller));
-      ++entry->history.omitted_session_count;
+      ++omitted_count;
     }
     sessions.push_back(session);
     // A standby that confirms a close adds nothing to a complete record.
-    if (entry->state != RecordState::kTakenComplete || count_expected_sessions(entry->history) > expected_count)
+    if (entry->state != RecordState::kTakenComplete || quality.session.failover_index ||
+        count_expected_sessions(entry->history) > expected_count)
       entry->state = RecordState::kPending;
   }
   if (!entry->history.record && unsaved_sessions_.size() < kMaxUnsavedSessionCount)
     unsaved_sessions_.push_back(session);
   schedule_check(now, quality.call_id, *entry);
-  for (const ParticipantIndex index : {0, 1}) {
-    if (qualities[index].has_left()) totals[index] = qualities[index].get_total();
+  CallHistory& history = entry->history;
+  if (call != nullptr && (qualities[0].has_left() || qualities[1].has_left())) {
+    history.min_admission_time = resolve_admission_time(call->min_admission_time);
+    find_missing_instances(history, call->get_record().placement, coverage_);
   }
-  return totals;
+  return {get_known_total(history, 0), get_known_total(history, 1)};
 }
 
 LiveSessionPage CallHistoryTable::list_live_sessions(CallId first_call_id) {
@@ -174,7 +197,7 @@ LiveSessionPage CallHistoryTable::list_live_sessions(CallId first_call_id) {
                                   .instance_id = instance.id,
                                   .uptime_ms = instance.uptime_ms,
                                   .omits_session = true};
-        sessions.push_back({kNoRelay, last_take_time_, quality});
+        sessions.push_back({kNoRelay, observed_time_, quality, entry.history.dropped_session_counts[index]});
       }
     }
     std::ranges::copy(entry.history.sessions, std::back_inserter(sessions));
@@ -186,49 +209,111 @@ LiveSessionPage CallHistoryTable::list_live_sessions(CallId first_call_id) {
   return {std::move(sessions), next_id};
 }
 
+void CallHistoryTable::restore_checkpoint(HistoryCheckpoint checkpoint) {
+  if (!coverage_.restore_relays(std::move(checkpoint.relays))) return;
+  min_admission_time_ = checkpoint.min_admission_time;
+  min_admission_sequence_ = checkpoint.applied_sequence;
+}
+
+Instant CallHistoryTable::resolve_admission_time(Instant min_admission_time) const {
+  return min_admission_time == kDistantPast ? min_admission_time_ : min_admission_time;
+}
+
 void CallHistoryTable::add_deletion(const CallRecord& record, Instant min_admission_time, bool is_leader) {
+  const bool is_new =
+      is_leader || progress_.sees_all_deletions || (cleared_sequence_ != 0 && applied_sequence_ >= cleared_sequence_);
   Entry* entry = find_or_add_entry(record.call_id);
-  // A reload of the ledger replays the deletions whose events are still due.
-  if (entry == nullptr || (entry->needs_event && entry->history.record && !progress_.sees_all_deletions)) return;
-  entry->history.record = std::make_shared<CallRecord>(record);
-  entry->history.min_admission_time = min_admission_time;
-  entry->history.deletion_time = last_take_time_;
-  entry->was_leader = is_leader;
-  entry->needs_event = progress_.sees_all_deletions;
-  if (entry->needs_event) untaken_deletions_.emplace_back(seen_sequence_, record.call_id);
+  // A reload of the ledger replays the deletions that this process has seen.
+  if (entry == nullptr || (entry->history.record && !is_new)) return;
+  CallHistory& history = entry->history;
+  history.record = std::make_shared<CallRecord>(record);
+  // The sessions of a call that ended before this node's start were not saved.
+  history.min_admission_time = is_new ? resolve_admission_time(min_admission_time) : kUnknownAdmissionTime;
+  history.deletion_time = observed_time_;
+  history.deletion_span = {ledger_time_, kNever};
+  history.listings.clear();
+  undated_deletions_.push_back(record.call_id);
+  entry->is_deletion_new = entry->needs_event = is_new;
+  entry->state = RecordState::kPending;
+  if (is_new) untaken_deletions_.emplace_back(applied_sequence_, record.call_id);
   checks_.erase({entry->check_time, entry->deletion_number, record.call_id});
   entry->deletion_number = ++deletion_count_;
-  schedule_check(last_take_time_, record.call_id, *entry);
+  schedule_check(observed_time_, record.call_id, *entry);
 }
 
 void CallHistoryTable::add_status_change(const ReportedStatusChange& change) {
   if (!kStatusChangeLimit.check_capacity(status_changes_.size(), kMaxStatusChangeCount)) return record_loss();
-  status_changes_.push_back(change);
+  status_changes_.emplace_back(change).complete_time =
+      std::min(change.arrival_time, coverage_.get_peer_complete_time());
 }
 
 void CallHistoryTable::set_ledger_current(bool is_current) {
   progress_.has_current_ledger = is_current;
-  progress_.sees_all_deletions |= is_current;
+  if (!is_current || std::exchange(progress_.sees_all_deletions, true)) return;
+  follow_start_time_ = observed_time_;
+  // A restored backup has calls that had ended.
+  if (applied_sequence_ < std::max(min_admission_sequence_, cleared_sequence_)) min_admission_time_ = kDistantPast;
 }
 
-// That of a call whose record was taken long ago is dropped: the record has its degradations.
+void CallHistoryTable::record_ledger_head(Instant time, uint64_t sequence) {
+  if (ledger_heads_.size() == kMaxLedgerHeadCount) ledger_heads_.pop_front();
+  ledger_heads_.emplace_back(time, sequence);
+  record_applied_sequence(applied_sequence_);
+}
+
+void CallHistoryTable::record_applied_sequence(uint64_t sequence) {
+  applied_sequence_ = sequence;
+  std::erase_if(ledger_heads_, [&](const auto& head) {
+    const auto [time, head_sequence] = head;
+    if (head_sequence > sequence) return false;
+    if (ledger_time_ != kDistantPast && time - ledger_time_ > kMaxLedgerAge) record_loss();
+    ledger_time_ = std::max(ledger_time_, time);
+    return true;
+  });
+}
+
+void CallHistoryTable::record_ledger_reload() {
+  if (progress_.sees_all_deletions) cleared_sequence_ = applied_sequence_;
+  progress_ = {};
+  record_loss();
+  applied_sequence_ = 0;
+  ledger_heads_.clear();
+  ledger_time_ = kDistantPast;
+  follow_start_time_ = kNever;
+  next_sweep_shard_ = 0;
+}
+
+std::shared_ptr<const CallRecord> CallHistoryTable::find_call_record(CallId call_id, const Ledger& ledger) const {
+  for (const CallTable* table : {&ledger.get_calls(), &ledger.get_released_calls()}) {
+    if (const CallEntry* call = table->find_by_id(call_id)) return std::make_shared<CallRecord>(call->get_record());
+  }
+  const auto entry = entries_.find(call_id);
+  return entry != entries_.end() ? entry->second.history.record : nullptr;
+}
+
+// A change waits until the ledger is known to be newer. If its call is still unknown then, the call has been deleted.
 void CallHistoryTable::take_status_changes(Instant now, const Ledger& ledger, EndedCalls& ended) {
-  if (!progress_.has_current_ledger) return;
+  if (!progress_.has_current_ledger && !is_stopping_) return;
+  progress_.wait_start_time = kNever;
   for (size_t count = 0; !status_changes_.empty(); ++count, status_changes_.pop_front()) {
     if (count == kMaxChecksPerCall) {
       ended.has_more = true;
       break;
     }
     ReportedStatusChange& reported = status_changes_.front();
-    if (const CallEntry* call = ledger.get_calls().find_by_id(reported.change.call_id)) {
-      reported.record = std::make_shared<CallRecord>(call->get_record());
-    } else if (const auto entry = entries_.find(reported.change.call_id); entry != entries_.end()) {
-      reported.record = entry->second.history.record;
+    reported.record = find_call_record(reported.change.call_id, ledger);
+    if (reported.record) {
+      ended.status_changes.push_back(reported);
+    } else if (ledger_time_ < reported.arrival_time) {
+      progress_.wait_start_time = reported.arrival_time;
+      break;
+    } else if (!reported.is_repeated && reported.time < std::max(follow_start_time_, forgotten_deletion_time_)) {
+      // The call may have been live at the time of the change.
+      record_loss();
     }
-    if (!reported.record && now - reported.arrival_time < kMaxAdmissionDelay) break;
-    if (reported.record) ended.status_changes.push_back(reported);
   }
-  progress_.complete_time = status_changes_.empty() ? now : status_changes_.front().arrival_time;
+  progress_.complete_time = std::min(status_changes_.empty() ? now : status_changes_.front().complete_time,
+                                     coverage_.get_peer_complete_time());
 }
 
 void CallHistoryTable::update_complete_sequence() {
@@ -236,72 +321,96 @@ void CallHistoryTable::update_complete_sequence() {
     const auto entry = entries_.find(untaken_deletions_.front().second);
     if (entry != entries_.end() && entry->second.needs_event && entry->second.history.record) break;
   }
-  progress_.applied_sequence = seen_sequence_;
-  progress_.complete_sequence = untaken_deletions_.empty() ? seen_sequence_ : untaken_deletions_.front().first;
+  progress_.applied_sequence = applied_sequence_;
+  progress_.complete_sequence = untaken_deletions_.empty() ? applied_sequence_ : untaken_deletions_.front().first;
 }
 
-void CallHistoryTable::observe_sequence(Instant now, uint64_t sequence) {
-  if (std::exchange(seen_sequence_, sequence) == sequence) return;
-  if (now - sequence_time_ > kMaxBatchInterval) {
-    lag_start_time_ = sequence_time_;
-    lag_end_time_ = now + kMaxBatchInterval;
+void CallHistoryTable::sweep_admission_times(const Ledger& ledger) {
+  if (!progress_.sees_all_deletions) return;
+  if (next_sweep_shard_ == 0) swept_admission_time_ = ledger_time_;
+  for (size_t count = 0; count < kMaxChecksPerCall && next_sweep_shard_ < kShardCount; ++next_sweep_shard_) {
+    for (const auto& call : ledger.get_calls().get_shard_entries(next_sweep_shard_)) {
+      swept_admission_time_ = std::min(swept_admission_time_, resolve_admission_time(call->min_admission_time));
+      ++count;
+    }
   }
-  sequence_time_ = now;
+  if (next_sweep_shard_ < kShardCount) return;
+  next_sweep_shard_ = 0;
+  if (ledger_time_ != kDistantPast && swept_admission_time_ != kDistantPast)
+    min_admission_time_ = swept_admission_time_;
 }
 
-void CallHistoryTable::correct_deletion_time(CallHistory& history) const {
-  if (history.deletion_time < lag_start_time_ || history.deletion_time > lag_end_time_) return;
-  Instant last_end_time = lag_start_time_;
-  for (const ReportedSession& session : history.sessions) last_end_time = std::max(last_end_time, session.end_time);
-  history.deletion_time = std::clamp(last_end_time, lag_start_time_, lag_end_time_);
-  history.is_deletion_time_estimated = true;
+void CallHistoryTable::take_record(Entry& entry, const RelayRegistry& registry, EndedCalls& ended) const {
+  CallHistory& history = entry.history;
+  const auto is_recent = [&](const ReportedSession& session) { return session.end_time >= start_time_; };
+  entry.needs_event = false;
+  // An old deletion without a session from this node's own time has been recorded before.
+  if (entry.is_deletion_new || std::ranges::any_of(history.sessions, is_recent)) {
+    finalize_history(history, coverage_, registry);
+    estimate_deletion_time(ended.calls.emplace_back(history));
+  }
+  const bool expects_no_session = has_all_reports(history, coverage_, registry) &&
+                                  has_timely_reports(history, registry) &&
+                                  (history.sessions.empty() || has_all_sessions(history));
+  entry.state = expects_no_session ? RecordState::kTakenComplete : RecordState::kTakenIncomplete;
+}
+
+void CallHistoryTable::check_entry(Instant now, CallId call_id, const Ledger& ledger, const RelayRegistry& registry,
+                                   EndedCalls& ended) {
+  Entry& entry = entries_.at(call_id);
+  CallHistory& history = entry.history;
+  // A ledger that is loading has calls whose deletions follow, and lacks others.
+  const bool is_loading = !progress_.sees_all_deletions && cleared_sequence_ != 0;
+  const bool is_live = history.record ? !is_loading && ledger.get_calls().find_by_id(call_id) != nullptr
+                                      : ledger.get_calls().find_by_id(call_id) != nullptr ||
+                                            ledger_time_ < entry.check_time - kLiveCheckInterval;
+  if (is_live) {
+    // A released call may have been restored.
+    history.record.reset();
+    entry.state = RecordState::kPending;
+    return schedule_check(now, call_id, entry);
+  }
+  if (!history.record || entry.state != RecordState::kPending) return erase_entry(call_id);
+  if (!is_stopping_ && now < history.deletion_time + kSessionWaitTime && !has_all_reports(history, coverage_, registry))
+    return schedule_check(now + kLoadReportInterval, call_id, entry);
+  take_record(entry, registry, ended);
+  if (!is_stopping_ && entries_.size() <= max_entry_count_ / 2)
+    return schedule_check(now + kLoadReportInterval, call_id, entry);
+  if (!is_stopping_ && entry.state == RecordState::kTakenIncomplete) kRetentionLimit.record_overflow();
+  erase_entry(call_id);
+}
+
+void CallHistoryTable::erase_entry(CallId call_id) {
+  const CallHistory history = std::move(entries_.extract(call_id).mapped().history);
+  if (history.record) forgotten_deletion_time_ = std::max(forgotten_deletion_time_, history.deletion_time);
 }
 
 EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger, const RelayRegistry& registry) {
   EndedCalls ended{.unsaved_sessions = std::exchange(unsaved_sessions_, {})};
-  last_take_time_ = now;
-  observe_sequence(now, ledger.get_applied_sequence());
-  for (size_t check_count = 0; !checks_.empty() && std::get<0>(*checks_.begin()) <= now; ++check_count) {
-    ended.has_more = check_count == kMaxChecksPerCall;
-    if (ended.has_more) break;
-    const CallId call_id = std::get<2>(checks_.extract(checks_.begin()).value());
-    Entry& entry = entries_.at(call_id);
-    if (ledger.get_calls().find_by_id(call_id) != nullptr) {
-      // A deletion is reverted if its leader loses the quorum.
-      entry.history.record.reset();
-      entry.state = RecordState::kPending;
-      schedule_check(now, call_id, entry);
-      continue;
-    }
-    CallHistory& history = entry.history;
-    const bool lacks_reports = history.record && !has_all_reports(history, registry);
-    if (lacks_reports && now < history.deletion_time + kSessionWaitTime) {
-      schedule_check(now + kLoadReportInterval, call_id, entry);
-      continue;
-    }
-    if (!history.record || entry.state != RecordState::kPending) {
-      entries_.erase(call_id);
-      continue;
-    }
-    const auto is_recent = [&](const ReportedSession& session) { return session.end_time >= start_time_; };
-    history.is_only_event = !entry.was_leader && std::ranges::none_of(history.sessions, is_recent);
-    if (std::exchange(entry.needs_event, false) || !history.is_only_event) {
-      if (!entry.was_leader) correct_deletion_time(history);
-      ended.calls.push_back(finalize_history(history, registry));
-    }
-    const bool is_complete = !lacks_reports && has_timely_reports(history, registry) &&
-                             (history.sessions.empty() || has_all_sessions(history));
-    entry.state = is_complete ? RecordState::kTakenComplete : RecordState::kTakenIncomplete;
-    if (entries_.size() <= max_entry_count_ / 2) {
-      schedule_check(now + kLoadReportInterval, call_id, entry);
-    } else {
-      if (!is_complete) kRetentionLimit.record_overflow();
-      entries_.erase(call_id);
-    }
-  }
+  observe_time(now);
+  coverage_.observe_directory(ledger_time_, ledger.get_directory());
+  coverage_.poll_streams(now, registry);
+  // It precedes the checks, which erase the entries that name its calls.
   take_status_changes(now, ledger, ended);
+  const Instant due_time = is_stopping_ ? now + kSessionWaitTime : now;
+  for (size_t check_count = 0; !checks_.empty() && std::get<0>(*checks_.begin()) <= due_time; ++check_count) {
+    if (check_count == kMaxChecksPerCall) {
+      ended.has_more = true;
+      break;
+    }
+    check_entry(now, std::get<2>(checks_.extract(checks_.begin()).value()), ledger, registry, ended);
+  }
   update_complete_sequence();
+  sweep_admission_times(ledger);
   ended.progress = progress_;
+  ended.progress.loss_count = loss_count_ + coverage_.get_loss_count();
+  ended.progress.are_records_numbered = now - coverage_.get_unnumbered_report_time() > kSessionWaitTime;
+  ended.progress.record_positions = coverage_.list_positions();
+  ended.progress.is_stopping = is_stopping_;
+  if (progress_.sees_all_deletions) min_admission_sequence_ = applied_sequence_;
+  ended.checkpoint = {now, min_admission_sequence_, min_admission_time_};
+  for (const auto& [relay, coverage] : coverage_.get_relays()) ended.checkpoint.relays.push_back(coverage);
+  ended.has_live_calls = ledger.get_calls().get_call_count() > 0;
   return ended;
 }
 

@@ -6,40 +6,18 @@
 #include <set>
 
 #include "control/ledger.h"
-#include "control/participant_quality.h"
-#include "control/relay_registry.h"
+#include "control/record_completeness.h"
 
 namespace wovenline {
-
-struct ReportedSession {
-  RelayId relay = kNoRelay;
-  Instant end_time;
-  CallQuality quality;
-};
-
-struct CallHistory {
-  // Set once the call is deleted.
-  std::shared_ptr<const CallRecord> record;
-  // See CallEntry.
-  Instant min_admission_time = kDistantPast;
-  Instant deletion_time;
-  // The node was not following the log then, so deletion_time is the end of the last session.
-  bool is_deletion_time_estimated = false;
-  // The newest of both participants, in the order of their arrival.
-  std::vector<ReportedSession> sessions;
-  // Past the limit. Once the call has ended, also those that no relay has reported.
-  uint32_t omitted_session_count = 0;
-  // Set once it is taken: the reports show that the call had no other sessions.
-  bool is_complete = false;
-  std::array<ParticipantQuality, 2> qualities;
-  // A follower has no session of the call from its own time, so only the event stream gets this record.
-  bool is_only_event = false;
-};
 
 struct ReportedStatusChange {
   CallerStatusChange change;
   Instant time;
   Instant arrival_time;
+  // A relay repeats its records to a new leader if the former one lacked them.
+  bool is_repeated = false;
+  // HistoryProgress::complete_time while this change is the next one to be taken.
+  Instant complete_time = kDistantPast;
   // Set once it is taken.
   std::shared_ptr<const CallRecord> record;
 };
@@ -54,8 +32,32 @@ struct HistoryProgress {
   uint64_t applied_sequence = 0;
   // Every call that was deleted up to this batch has been taken.
   uint64_t complete_sequence = 0;
-  // Every status change that arrived before this time has been taken.
+  // Every status change that had arrived here, or that add_peer_positions had announced, before this time has been
+  // taken.
   Instant complete_time = kDistantPast;
+  // A status change has waited for the ledger since this time.
+  Instant wait_start_time = kNever;
+  // False while a relay of 0.3.0 reports, whose records are not in record_positions.
+  bool are_records_numbered = false;
+  std::vector<RecordPosition> record_positions;
+  // No further result follows, unless EndedCalls::has_more is set.
+  bool is_stopping = false;
+};
+
+// What a node must know after a restart, beside the sessions of live calls, to tell whether their records are complete.
+struct HistoryCheckpoint {
+  // When it was taken.
+  Instant time;
+  uint64_t applied_sequence = 0;
+  // No live call is older.
+  Instant min_admission_time = kDistantPast;
+  std::vector<RelayCoverage> relays;
+
+  // Converts its times to another clock, on which it was taken at new_time.
+  void shift_times(Instant new_time);
+  auto tie_fields() {
+    return std::tuple(field<1>(time), field<2>(applied_sequence), field<3>(min_admission_time), field<4>(relays));
+  }
 };
 
 struct EndedCalls {
@@ -65,6 +67,10 @@ struct EndedCalls {
   std::vector<ReportedSession> unsaved_sessions;
   std::vector<ReportedStatusChange> status_changes;
   HistoryProgress progress;
+  // Valid together with the sessions of this and all earlier results.
+  HistoryCheckpoint checkpoint;
+  // Without one, a restart needs no checkpoint.
+  bool has_live_calls = false;
 };
 
 struct LiveSessionPage {
@@ -78,24 +84,38 @@ class CallHistoryTable {
   static constexpr size_t kMaxSessionsPerParticipant = 8;
   // EndedCalls::unsaved_sessions may be incomplete if it has this size.
   static constexpr size_t kMaxUnsavedSessionCount = 65'536;
-  // A follower with a current ledger has a call this long after its admission.
-  static constexpr Duration kMaxAdmissionDelay = 3s;
 
   // max_calls is the limit of the ledger.
   CallHistoryTable(Instant now, size_t max_calls);
 
-  // A repeated record counts once. Returns the total of each participant that has left.
-  std::array<std::optional<ReceptionCounts>, 2> add_session(Instant now, const ReportedSession& session);
+  // The following calls happen no earlier than now.
+  void observe_time(Instant now);
+  // Adds its status changes. Follows RelayRegistry::record_report, and precedes add_session for its sessions.
+  void add_report(Instant now, const LoadReport& report, const RelayRegistry& registry);
+  void add_peer_positions(Instant time, const std::vector<RecordPosition>& positions) {
+    coverage_.add_peer_positions(time, positions);
+  }
+  // A repeated record counts once. Returns the total of each participant that has left. call is the ledger's, or null.
+  std::array<std::optional<ReceptionCounts>, 2> add_session(Instant now, const ReportedSession& session,
+                                                            const CallEntry* call = nullptr);
   // Of the calls that are not deleted, with an entry without a session for the counts of each instance.
   LiveSessionPage list_live_sessions(CallId first_call_id);
-  // The deletion is dated at the last take_ended_calls. A call without a session that ended since this node started is
-  // recorded only by its leader, because a follower cannot tell it from an old call in a log that it replays.
+  // Has no effect after the first report.
+  void restore_checkpoint(HistoryCheckpoint checkpoint);
   void add_deletion(const CallRecord& record, Instant min_admission_time, bool is_leader);
   void add_status_change(const ReportedStatusChange& change);
   // Precedes each take_ended_calls whose status changes or progress are used.
   void set_ledger_current(bool is_current);
-  void record_loss() { ++progress_.loss_count; }
-  void record_ledger_reload() { progress_ = {.loss_count = progress_.loss_count + 1}; }
+  // No batch after sequence had been stored at time.
+  void record_ledger_head(Instant time, uint64_t sequence);
+  void record_applied_sequence(uint64_t sequence);
+  // The ledger has every batch that was stored before this time.
+  Instant get_ledger_time() const { return ledger_time_; }
+  Instant get_observed_time() const { return observed_time_; }
+  void record_loss() { ++loss_count_; }
+  void record_ledger_reload();
+  // The node is stopping, so take_ended_calls waits for no further session.
+  void stop_waiting() { is_stopping_ = true; }
   // The deleted calls whose sessions are complete, or are no longer expected. A call is returned again if
   // a further session arrives. Called several times a second.
   EndedCalls take_ended_calls(Instant now, const Ledger& ledger, const RelayRegistry& registry);
@@ -112,8 +132,9 @@ class CallHistoryTable {
 
   struct Entry {
     CallHistory history;
-    bool was_leader = false;
-    // The deletion is known to be new, and take_ended_calls has not returned the call yet.
+    // The deletion is not an old one that a load of the ledger has replayed.
+    bool is_deletion_new = false;
+    // It is new, and take_ended_calls has not returned the call yet.
     bool needs_event = false;
     RecordState state = RecordState::kPending;
     Instant check_time;
@@ -123,10 +144,15 @@ class CallHistoryTable {
 
   // Null if the table is full.
   Entry* find_or_add_entry(CallId call_id);
-  void observe_sequence(Instant now, uint64_t sequence);
+  // Adds the call to ended if its record is due, and schedules its next check or erases it.
+  void check_entry(Instant now, CallId call_id, const Ledger& ledger, const RelayRegistry& registry, EndedCalls& ended);
+  void erase_entry(CallId call_id);
+  void take_record(Entry& entry, const RelayRegistry& registry, EndedCalls& ended) const;
+  std::shared_ptr<const CallRecord> find_call_record(CallId call_id, const Ledger& ledger) const;
+  Instant resolve_admission_time(Instant min_admission_time) const;
+  void sweep_admission_times(const Ledger& ledger);
   void take_status_changes(Instant now, const Ledger& ledger, EndedCalls& ended);
   void update_complete_sequence();
-  void correct_deletion_time(CallHistory& history) const;
   void schedule_check(Instant earliest_time, CallId call_id, Entry& entry);
 
   size_t max_entry_count_;
@@ -141,12 +167,28 @@ class CallHistoryTable {
   HistoryProgress progress_;
   uint64_t deletion_count_ = 0;
   Instant start_time_;
-  Instant last_take_time_;
-  uint64_t seen_sequence_ = 0;
-  Instant sequence_time_ = start_time_;
-  // The last time in which the log did not grow here, and the time after it in which it caught up.
-  Instant lag_start_time_ = kDistantPast;
-  Instant lag_end_time_ = kDistantPast;
+  RecordCoverage coverage_;
+  uint64_t loss_count_ = 0;
+  bool is_stopping_ = false;
+  Instant observed_time_;
+  // The calls that were deleted since the last observe_time.
+  std::vector<CallId> undated_deletions_;
+  uint64_t applied_sequence_ = 0;
+  // The last batch that an earlier ledger of this process had applied; 0 if none was current.
+  uint64_t cleared_sequence_ = 0;
+  // The arguments of record_ledger_head whose batches are not applied yet.
+  std::deque<std::pair<Instant, uint64_t>> ledger_heads_;
+  Instant ledger_time_ = kDistantPast;
+  // Each call that was deleted after both of these has an entry.
+  Instant follow_start_time_ = kNever;
+  Instant forgotten_deletion_time_ = kDistantPast;
+  // See HistoryCheckpoint. It stands for the admission of the calls that the ledger has loaded.
+  Instant min_admission_time_ = kDistantPast;
+  // The ledger was replaced if it ends before this batch.
+  uint64_t min_admission_sequence_ = 0;
+  // The next min_admission_time_, from the shards before next_sweep_shard_.
+  Instant swept_admission_time_ = kDistantPast;
+  size_t next_sweep_shard_ = 0;
 };
 
 }  // namespace wovenline

@@ -22,6 +22,9 @@ struct CallActivity {
   std::array<RelayId, 2> last_relays{};
 };
 
+// The CallEntry::min_admission_time of a call whose earlier sessions this node may have discarded.
+inline constexpr Instant kUnknownAdmissionTime = kDistantPast + 1s;
+
 struct CallEntry {
   CallId call_id = 0;
   ByteVector encoded_record;

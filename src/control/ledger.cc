@@ -124,7 +124,7 @@ void Ledger::confirm_batch() {
 
 void Ledger::revert_unconfirmed_changes() {
   // A call whose deletion is reverted may have any age.
-  min_admission_time_ = kDistantPast;
+  min_admission_time_ = kUnknownAdmissionTime;
   for (; !undo_log_.empty(); undo_log_.pop_back()) {
     UndoEntry& undo = undo_log_.back();
     if (const std::optional<CallRecord> previous = decode_record(undo.previous_record)) {
@@ -166,7 +166,7 @@ const CallEntry& Ledger::store_call(const CallRecord& record, ByteVector encoded
   const CallEntry& entry =
       (record.is_released ? released_calls_ : calls_).insert_entry(record, std::move(encoded_record));
   entry.activity = activity;
-  entry.min_admission_time = min_admission_time;
+  entry.min_admission_time = record.is_released ? kUnknownAdmissionTime : min_admission_time;
   return entry;
 }
 

@@ -115,8 +115,8 @@ bool Relay::is_drained() const { return implementation_->shared.board.is_drained
 
 bool Relay::is_load_report_urgent() const { return implementation_->shared.board.has_capacity_dropped(); }
 
-LoadReport Relay::build_load_report() {
-  LoadReport report = implementation_->shared.board.take_load_report();
+LoadReport Relay::build_load_report(Instant now) {
+  LoadReport report = implementation_->shared.board.take_load_report(now);
   report.contact = implementation_->shared.config.self;
   const std::optional<uint32_t> capacity_callers = implementation_->shared.config.capacity_callers;
   report.capacity_callers = capacity_callers.value_or(kDefaultCapacityCallers);

@@ -50,7 +50,8 @@ class Relay {
 
   bool is_load_report_urgent() const;
   // Called once per kLoadReportInterval, and earlier if is_load_report_urgent.
-  LoadReport build_load_report();
+  // See StatusBoard::take_load_report for now.
+  LoadReport build_load_report(Instant now = kDistantPast);
   void apply_control_update(const ControlUpdate& update);
   // For the loss of the leader. The callers of a revoked call then wait briefly for the next one before they end.
   void mark_revocations_stale();

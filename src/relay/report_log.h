@@ -21,11 +21,11 @@ class ReportLog {
 
   explicit ReportLog(size_t node_count) : nodes_(node_count) {}
 
-  // Takes each result of Relay::build_load_report.
-  void add_report(Instant now, LoadReport report);
+  // Takes each result of Relay::build_load_report. is_exiting means that the relay accepts no further caller.
+  void add_report(Instant now, LoadReport report, bool is_exiting = false);
   // The newest report, with the slices, session records and status changes that the node lacks. record_result follows.
   LoadReport build_report(Instant now, size_t node_index);
-  void record_result(size_t node_index, ReportResult result);
+  void record_result(Instant now, size_t node_index, ReportResult result);
 
   bool has_backlog(size_t node_index) const;
   // Whether the last reply of any node was the leader's.
@@ -45,14 +45,28 @@ class ReportLog {
     // A failure halves it, so that the backlog of a narrow path does not make every request time out.
     uint64_t slice_limit = kCallSliceCount;
     bool reaches_leader = false;
+    // Of the first and the last of the leader's replies that have followed each other without a gap.
+    Instant first_leader_time = kDistantPast;
+    Instant last_leader_time = kDistantPast;
+    uint64_t sent_loss_count = 0;
+    uint64_t acknowledged_loss_count = 0;
   };
 
   uint64_t find_next_record(const Node& node) const;
+  // The first record that no node has.
+  uint64_t find_unacknowledged_record() const;
+  RecordRange describe_range(Instant now, const Node& node) const;
   void drop_first_record();
 
   std::vector<Node> nodes_;
   // Without its lists of calls.
   LoadReport newest_report_;
+  bool is_exiting_ = false;
+  // Of the first and of the newest report.
+  Instant start_time_ = kNever;
+  Instant report_time_;
+  // Of the record before first_record_, or start_time_.
+  Instant dropped_record_time_ = kNever;
   // The active calls of the last reports, by number modulo the size.
   std::array<std::vector<ActiveCall>, kCallSliceCount> slices_;
   uint64_t slice_end_ = 0;

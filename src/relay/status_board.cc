@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "relay/report_log.h"
 #include "wire/caller_cost.h"
@@ -51,16 +52,19 @@ void StatusBoard::add_new_call(const ActiveCall& call) {
     next_report_.active_calls.push_back(call);
 }
 
-void StatusBoard::add_quality_record(const CallQuality& record) {
+void StatusBoard::add_quality_record(Instant now, const CallQuality& record) {
   const std::lock_guard lock(mutex_);
-  if (kPendingRecordLimit.check_capacity(next_report_.ended_calls.size(), kMaxPendingRecordCount))
-    next_report_.ended_calls.push_back(record);
+  if (!kPendingRecordLimit.check_capacity(next_report_.ended_calls.size(), kMaxPendingRecordCount)) return;
+  next_report_.ended_calls.push_back(record);
+  quality_record_times_.push_back(now);
 }
 
-void StatusBoard::add_status_change(const CallerStatusChange& change) {
+void StatusBoard::add_status_change(Instant now, const CallerStatusChange& change) {
   const std::lock_guard lock(mutex_);
   // ReportLog has a lower limit, and reports the loss.
-  if (next_report_.status_changes.size() < kMaxPendingRecordCount) next_report_.status_changes.push_back(change);
+  if (next_report_.status_changes.size() == kMaxPendingRecordCount) return;
+  next_report_.status_changes.push_back(change);
+  status_change_times_.push_back(now);
 }
 
 void StatusBoard::set_policy_version(uint64_t version) {
@@ -166,13 +170,17 @@ bool StatusBoard::has_capacity_dropped() const {
   return is_capacity_drop(reported_cpu_capacity_, estimate_cpu_capacity());
 }
 
-LoadReport StatusBoard::take_load_report() {
+LoadReport StatusBoard::take_load_report(Instant now) {
   const double cpu_load = get_cpu_load();
   const std::lock_guard lock(mutex_);
   LoadReport report = std::move(next_report_);
   next_report_ = {.slice_index = static_cast<uint8_t>((report.slice_index + 1) % kCallSliceCount),
                   .membership_version = report.membership_version,
                   .policy_version = report.policy_version};
+  for (size_t index = 0; const Instant time : std::exchange(quality_record_times_, {}))
+    report.ended_calls[index++].session.age_ms += (std::max(now, time) - time) / 1ms;
+  for (size_t index = 0; const Instant time : std::exchange(status_change_times_, {}))
+    report.status_changes[index++].age_ms += (std::max(now, time) - time) / 1ms;
   RelayStatus status = merge_statuses();
   report.cpu_load = cpu_load;
   report.cpu_capacity = reported_cpu_capacity_ = estimate_cpu_capacity();

@@ -37,8 +37,9 @@ class StatusBoard {
   // Each worker publishes one per kHostLossInterval. Returns the limit of PacketRateBudget.
   Priority publish_host_sample(Instant now, size_t worker_index, const HostSample& sample);
   void add_new_call(const ActiveCall& call);
-  void add_quality_record(const CallQuality& record);
-  void add_status_change(const CallerStatusChange& change);
+  // The age_ms of both is that at now.
+  void add_quality_record(Instant now, const CallQuality& record);
+  void add_status_change(Instant now, const CallerStatusChange& change);
   void set_policy_version(uint64_t version);
   void set_membership(uint64_t version, const std::vector<RelayContact>& members);
 
@@ -46,8 +47,9 @@ class StatusBoard {
   bool is_drained() const;
   // Of the busiest worker.
   double get_cpu_load() const;
-  // Fills in all but the fields that come from the configuration, and advances to the next slice.
-  LoadReport take_load_report();
+  // Fills in all but the fields that come from the configuration, and advances to the next slice. The ages of
+  // the records include their time on this board up to now.
+  LoadReport take_load_report(Instant now = kDistantPast);
   // The CPU capacity is far below that of the last load report.
   bool has_capacity_dropped() const;
 
@@ -60,6 +62,9 @@ class StatusBoard {
   std::vector<HostSample> host_samples_;
   PacketRateBudget packet_rate_;
   LoadReport next_report_;
+  // When each element of next_report_.ended_calls and of next_report_.status_changes was added.
+  std::vector<Instant> quality_record_times_;
+  std::vector<Instant> status_change_times_;
   std::optional<uint64_t> reported_cpu_capacity_;
   std::map<RelayId, Duration> neighbour_delays_;
 };

@@ -55,12 +55,14 @@ struct SessionSummary {
   // The longest ones, in the order of their start.
   std::vector<Degradation> degradations;
   uint32_t omitted_degradation_count = 0;
+  // The instance's failover_count at the start. A session that follows a timeout on the same relay repeats it.
+  std::optional<uint32_t> failover_index;
 
   bool operator==(const SessionSummary&) const = default;
   auto tie_fields() {
     return std::tuple(field<1>(end), field<2>(duration_ms), field<3>(age_ms), field<4>(downlink_bytes),
                       field<5>(policed_packets), field<6>(routes), field<7>(degradations),
-                      field<8>(omitted_degradation_count));
+                      field<8>(omitted_degradation_count), field<12>(failover_index));
   }
 };
 

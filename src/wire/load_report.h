@@ -171,6 +171,28 @@ struct CallerStatusChange {
   }
 };
 
+// A relay's process numbers its session records and status changes from 0. Those of one report are consecutive.
+// All durations end at LoadReport::send_time.
+struct RecordRange {
+  uint64_t first_number = 0;
+  Duration uptime{};
+  // Of the record before first_number, or uptime if there is none.
+  Duration preceding_age{};
+  // Every older record is in this report or precedes it.
+  Duration complete_age{};
+  // The leader has replied to each report for this long, so the relay has had its revocations.
+  Duration leader_contact_duration{};
+  // LoadReport::lost_status_change_count of the last report that the receiving node has acknowledged.
+  uint64_t acknowledged_loss_count = 0;
+  // The process is exiting, and has no session that it has not reported.
+  bool is_last = false;
+
+  auto tie_fields() {
+    return std::tuple(field<1>(first_number), field<2>(uptime), field<3>(preceding_age), field<4>(complete_age),
+                      field<5>(leader_contact_duration), field<6>(acknowledged_loss_count), field<7>(is_last));
+  }
+};
+
 struct LoadReport {
   RelayContact contact;
   // Random per process start.
@@ -227,6 +249,8 @@ struct LoadReport {
   uint64_t lost_status_change_count = 0;
   // Each has a relay that recently acknowledged this one's path probes, and dropped them or their answers.
   std::vector<Route> suspect_groups;
+  // Of ended_calls and status_changes. A relay of 0.3.0 sends none.
+  std::optional<RecordRange> record_range;
 
   bool is_well_formed() const {
     return contact.is_well_formed() && slice_index < kCallSliceCount && slice_count <= kCallSliceCount;
@@ -241,7 +265,7 @@ struct LoadReport {
         field<21>(ticket_time), field<22>(moved_caller_count), field<23>(former_neighbours), field<24>(send_time),
         field<25>(silent_caller_count), field<26>(dialled_neighbours), field<32>(cpu_capacity), field<40>(generation),
         field<41>(clock_condition), field<50>(policy_version), field<51>(status_changes),
-        field<52>(lost_status_change_count), field<53>(suspect_groups));
+        field<52>(lost_status_change_count), field<53>(suspect_groups), field<60>(record_range));
   }
 };
 

@@ -1,1 +1,1 @@
-wovenline_add_tests(control unit wovenline_control_test_support)
+wovenline_add_tests(control unit wovenline_control_test_support wovenline_relay)

@@ -155,18 +155,123 @@ TEST_F(CallHistoryTest, RestartOfTheRelaysMakesOnlyTheRecordsOfEarlierCallsIncom
   EXPECT_TRUE(take_calls_after(15s).at(0).is_complete);
 }
 
-// After a close, the participants may have opened the call again.
-TEST_F(CallHistoryTest, ClosedCallIsIncompleteOnlyIfItsRelaysRestartAfterTheClose) {
-  const std::array records{start_call(), offer_calls(1).at(0)};
-  for (const CallRecord& record : records) {
-    restart_relays();
+// The participants may have opened the call before their known sessions, and again after them.
+TEST_F(CallHistoryTest, ClosedCallIsIncompleteIfItsRelaysRestartBetweenItsAdmissionAndItsDeletion) {
+  const auto close_call = [&](const CallRecord& record) {
     report_session(1, {record.call_id, 0});
     report_session(3, {record.call_id, 1});
+    return record;
+  };
+  const CallRecord closed_earlier = close_call(start_call());
+  const CallRecord closed_later = offer_calls(1).at(0);
+  restart_relays();
+  close_call(closed_later);
+  const CallRecord admitted_later = close_call(offer_calls(1).at(0));
+  for (const CallRecord& record : {closed_earlier, closed_later, admitted_later}) {
+    delete_call(record);
+    EXPECT_EQ(take_calls_after(15s).at(0).is_complete, record == admitted_later);
   }
-  delete_call(records[0]);
-  EXPECT_FALSE(take_calls_after(15s).at(0).is_complete);
-  delete_call(records[1]);
+}
+
+TEST_F(CallHistoryTest, MoveToARelayThatWasAddedDuringTheCallLeavesTheRecordComplete) {
+  const CallRecord record = start_call();
+  run_for(2s);
+  service_->record_ledger_head(now_, log_.size());
+  service_->take_ended_calls(now_);
+  mesh_.add_region("c", 1);
+  run_for(1s);
+  report_session(1, {record.call_id, 0, {.failover_count = 1}, {.end = SessionEnd::kMoved, .duration_ms = 2000}});
+  report_session(5, {record.call_id, 0, {.failover_count = 1, .is_final = true}, {.duration_ms = 500}});
+  delete_call(record);
   EXPECT_TRUE(take_calls_after(15s).at(0).is_complete);
+}
+
+TEST_F(CallHistoryTest, SessionAfterATimeoutDoesNotMakeUpForAMissingOne) {
+  const CallRecord record = start_call();
+  report_session(1, {record.call_id, 0, {.failover_count = 1}, {.end = SessionEnd::kLost, .failover_index = 1}});
+  report_session(1, {record.call_id, 0, {.failover_count = 1, .is_final = true}, {.failover_index = 1}});
+  report_session(3, {record.call_id, 1, {}, {.end = SessionEnd::kLost}});
+  report_session(3, {record.call_id, 1, {.is_final = true}});
+  delete_call(record);
+  EXPECT_EQ(take_calls_after(15s).at(0).omitted_session_count, 1);
+}
+
+TEST_F(CallHistoryTest, RecordIsIncompleteWhileARelayListsTheDeletedCall) {
+  const CallRecord record = start_call();
+  mesh_.get_report(1).active_calls = {{record.call_id}};
+  delete_call(record);
+  EXPECT_FALSE(take_calls_after(15s).at(0).is_complete);
+}
+
+TEST_F(CallHistoryTest, DeletionIsNotDatedByTheLastTake) {
+  const CallRecord record = start_call();
+  service_->take_ended_calls(now_);
+  run_for(20s);
+  execute_request({CallMethod::kDelete, record.call_name});
+  const Instant deletion_time = now_;
+  EXPECT_TRUE(take_calls_after(1s).empty());
+  EXPECT_EQ(take_calls_after(14s).at(0).deletion_time, deletion_time);
+}
+
+TEST_F(CallHistoryTest, SecondDeletionOfARestoredCallIsRecorded) {
+  const CallRecord record = start_call();
+  silent_relays_ = {1, 2, 3, 4};
+  for (int count = 0; count < 2; ++count) {
+    service_->get_call_histories().add_deletion(record, now_, true);
+    delete_call(record);
+    EXPECT_EQ(take_calls_after(15s).size(), 1);
+  }
+}
+
+TEST_F(CallHistoryTest, ReloadRecordsTheDeletionsAfterTheLastAppliedBatch) {
+  const CallRecord record = start_call();
+  const std::vector<ByteVector> earlier_batches = log_;
+  delete_call(record);
+  service_.emplace(config_, now_, entropy_);
+  for (const ByteVector& batch : earlier_batches) ASSERT_TRUE(service_->apply_batch(batch));
+  service_->take_ended_calls(now_, true);
+  service_->clear_ledger();
+  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+  EXPECT_EQ(take_calls_after(15s).size(), 1);
+}
+
+TEST_F(CallHistoryTest, StatusChangeWaitsForALaggingLedger) {
+  add_two_regions();
+  start_leader();
+  const std::vector<ByteVector> earlier_batches = std::exchange(log_, {});
+  const CallRecord record = offer_calls(1).at(0);
+  service_.emplace(config_, now_, entropy_);
+  for (const ByteVector& batch : earlier_batches) ASSERT_TRUE(service_->apply_batch(batch));
+  LoadReport report = mesh_.get_report(1);
+  report.status_changes = {{record.call_id}};
+  service_->receive_load_report(now_, report);
+  const Instant arrival_time = now_;
+  run_for(10s);
+  EXPECT_LE(service_->take_ended_calls(now_, true).progress.complete_time, arrival_time);
+  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+  EXPECT_EQ(service_->take_ended_calls(now_, true).status_changes.size(), 1);
+}
+
+TEST_F(CallHistoryTest, FirstReportOfARelayThatHasDroppedStatusChangesIsALoss) {
+  start_call();
+  LoadReport report = mesh_.get_report(1);
+  report.contact.id = 9;
+  report.lost_status_change_count = 3;
+  for (int count = 0; count < 2; ++count) {
+    service_->receive_load_report(now_, report);
+    EXPECT_EQ(service_->take_ended_calls(now_, true).progress.loss_count, 1);
+  }
+}
+
+TEST_F(CallHistoryTest, RestartOfARelayThatRanWithoutReportingIsALoss) {
+  start_call();
+  restart_relays();
+  EXPECT_EQ(service_->take_ended_calls(now_, true).progress.loss_count, 0);
+  silent_relays_ = {1};
+  take_calls_after(5s);
+  silent_relays_ = {};
+  restart_relays();
+  EXPECT_EQ(service_->take_ended_calls(now_, true).progress.loss_count, 1);
 }
 
 TEST_F(CallHistoryTest, FollowerExcludesSessionsOnlyOfCallsThatWereAdmittedAfterItsLoad) {
@@ -178,6 +283,7 @@ TEST_F(CallHistoryTest, FollowerExcludesSessionsOnlyOfCallsThatWereAdmittedAfter
   service_.emplace(config_, now_, entropy_);
   run_for(5s);
   for (const ByteVector& batch : loaded_batches) ASSERT_TRUE(service_->apply_batch(batch));
+  service_->record_ledger_head(now_, loaded_batches.size());
   service_->take_ended_calls(now_, true);
   for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
   const std::vector<CallHistory> calls = take_calls_after(15s);

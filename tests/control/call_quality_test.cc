@@ -127,6 +127,19 @@ TEST_F(CallQualityTest, IsCompleteOnlyWithTheFinalCountsOfEveryInstance) {
   EXPECT_EQ(find_quality(), make_counts(420, 420));
 }
 
+TEST_F(CallQualityTest, NodeWithAnEmptyDiskKnowsThatItMayLackAnOpening) {
+  service_.emplace(config_, now_, entropy_);
+  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+  service_->become_leader(now_);
+  run_for(3s);
+  report_session(1, kClosed, {.is_final = true});
+  EXPECT_FALSE(find_quality().value().is_final);
+  delete_call();
+  nlohmann::json record = take_record_after(15s);
+  EXPECT_EQ(record["is_complete"], false);
+  EXPECT_EQ(record["participants"][0]["quality"]["is_complete"], false);
+}
+
 TEST_F(CallQualityTest, TimeoutOfAnEarlierInstanceIsNotTheEnd) {
   report_session(2, kOngoing, make_counts(10, 10), 2);
   report_session(1, kLost, make_counts(100, 100));

@@ -19,6 +19,7 @@ class EventLogTest : public testing::Test {
   struct Node {
     std::optional<EventLog> log;
     uint64_t written_sequence = 0;
+    bool is_stalled = false;
   };
 
   void SetUp() override {
@@ -47,8 +48,7 @@ class EventLogTest : public testing::Test {
     log.write_events(now_, events, {true, true, 0, sequence_, node.written_sequence, now_});
     for (size_t index = 0; index < nodes_.size(); ++index) {
       const EventPage end = query_node({EventReadMode::kSeekEnd, {std::to_string(index)}});
-      if (&node != &nodes_[index] && end.result == EventReadResult::kRead)
-        log.add_peer_position(now_, end.next_cursor.positions.front(), end.ledger_sequence);
+      if (&node != &nodes_[index]) log.add_peer_end(now_, end);
     }
   }
 
@@ -57,7 +57,7 @@ class EventLogTest : public testing::Test {
       now_ += 1s;
       ++sequence_;
       for (Node& node : nodes_) {
-        if (node.log) run_node(node, *node.log);
+        if (node.log && !node.is_stalled) run_node(node, *node.log);
       }
     }
   }
@@ -155,6 +155,31 @@ TEST_F(EventLogTest, RotationKeepsTheLimitAndIsReportedAsAGap) {
   uint64_t total_bytes = 0;
   for (const auto& file : fs::directory_iterator(get_directory(0))) total_bytes += file.file_size();
   EXPECT_LE(total_bytes, kMaxBytes + 300) << "a segment ends at most two blocks past its size";
+}
+
+TEST_F(EventLogTest, NodeThatStaysStalledBlocksNoReader) {
+  nodes_[2].is_stalled = true;
+  start_node(0);
+  start_node(1);
+  run_seconds(30);
+  read_events();
+  first_sequence_ = sequence_ + 1;
+  run_seconds(5);
+  EXPECT_EQ(count_missing_events(), 0);
+  EXPECT_EQ(gap_count_, 1);
+}
+
+TEST_F(EventLogTest, FirstCursorOfARestartedNodeOutlastsIt) {
+  start_node(0);
+  run_seconds(1);
+  cursor_ = read_event_page({}, "0", [&](const EventQuery& query) { return query_node(query); }, {"1", "2"})
+                .value()
+                .next_cursor;
+  first_sequence_ = sequence_ + 1;
+  nodes_[0].log.reset();
+  run_seconds(20);
+  EXPECT_EQ(count_missing_events(), 0);
+  EXPECT_EQ(gap_count_, 0);
 }
 
 TEST_F(EventLogTest, CursorThatIsCutShortIsRefused) {

@@ -9,9 +9,11 @@
 
 #include "common/input_error.h"
 #include "control_support/control_cluster.h"
+#include "net/clocks.h"
 #include "net/file_descriptor.h"
 #include "runtime/control/live_session_file.h"
 #include "runtime/http/http_server.h"
+#include "runtime/operator/call_record_files.h"
 #include "runtime/operator/call_view.h"
 #include "runtime/support/files.h"
 #include "support/proving_handler.h"
@@ -67,8 +69,9 @@ json record_call_across_restart(int signal_number) {
   cluster.bootstrap_nodes();
   close_session(cluster, "long", 0);
   if (signal_number == SIGKILL) {
-    cluster.wait_until("the session is saved",
-                       [&] { return fs::exists(cluster.get_data_directory(0) / "call-records/live-sessions"); });
+    cluster.wait_until("the session is saved", [&] {
+      return !LiveSessionFile(cluster.get_data_directory(0) / "call-records/live-sessions").load_sessions().empty();
+    });
   }
   cluster.get_process(0).send_signal(signal_number);
   EXPECT_EQ(cluster.get_process(0).wait_for_exit(60s).value() == 0, signal_number == SIGTERM);
@@ -146,6 +149,40 @@ TEST(CallRecordTest, LiveSessionFileIsReplacedOnceItHasGrown) {
   file.replace_sessions({});
   file.append_sessions(std::vector<ReportedSession>(50'000));
   EXPECT_TRUE(file.needs_replacement());
+}
+
+TEST(CallRecordTest, LiveSessionFileKeepsOnlyACheckpointWhoseSessionsAreWhole) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "live-sessions";
+  LiveSessionFile file(path);
+  const Instant now = read_monotonic_clock();
+  file.replace_sessions({}, HistoryCheckpoint{now, 1, now - 1h, {{.relay = 7, .gaps = {{{kDistantPast, now}}}}}});
+  file.append_sessions({{.relay = 2}}, HistoryCheckpoint{now, 2});
+  fs::resize_file(path, fs::file_size(path) - 1);
+  std::optional<HistoryCheckpoint> checkpoint;
+  EXPECT_EQ(file.load_sessions(&checkpoint).size(), 1);
+  EXPECT_EQ(checkpoint.value().applied_sequence, 1);
+  EXPECT_EQ(checkpoint->min_admission_time, checkpoint->time - 1h);
+  EXPECT_EQ(checkpoint->relays.at(0).gaps.at(0).span.start_time, kDistantPast);
+}
+
+TEST(CallRecordTest, SearchSkipsALongRunOfZeros) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "calls.jsonl";
+  write_file_atomically(path, R"({"call_id": "one", "internal_id": "1", "end_time": ""})" +
+                                  ("\n" + std::string(3 << 20, '\0')) +
+                                  "\n"
+                                  R"({"call_id": "one", "internal_id": "2", "end_time": ""})");
+  EXPECT_EQ(find_call_records(path, "one", [] {}).size(), 2);
+}
+
+TEST(CallRecordTest, OrderlyStopWritesTheRecordsThatStillWait) {
+  ControlCluster cluster({.node_count = 1});
+  cluster.bootstrap_nodes();
+  admit_call(cluster, "unanswered");
+  cluster.send_until_decided("DELETE", "/v1/calls/unanswered");
+  ASSERT_EQ(cluster.get_process(0).stop_process(60s), 0);
+  EXPECT_EQ(find_call_records(cluster.get_data_directory(0) / "call-records", "unanswered", [] {}).size(), 1);
 }
 
 TEST(CallRecordTest, LookupWaitsForASlowSearch) {

@@ -19,6 +19,16 @@ class EventStreamTest : public SupervisionTest {
     }
   }
 
+  void take_first_cursor(size_t node) {
+    cluster_->wait_until("the node's cursor covers all nodes", [&] {
+      const HttpResult result = cluster_->send_request(node, "GET", "/v1/events");
+      if (!result.has_status(200)) return false;
+      const std::string cursor = json::parse(result.response->body)["next_cursor"];
+      query_ = "?cursor=" + cursor;
+      return decode_event_cursor(cursor).positions.size() == 3;
+    });
+  }
+
   void end_calls(size_t count) {
     for (; count > 0; --count) {
       const std::string name = "call-" + std::to_string(admitted_calls_.size());
@@ -35,13 +45,7 @@ class EventStreamTest : public SupervisionTest {
 TEST_F(EventStreamTest, CrashOfTheLeaderLosesNoRecordAndThatOfAllNodesIsAGap) {
   create_cluster();
   const size_t leader = cluster_->wait_for_leader();
-  cluster_->wait_until("the leader's cursor covers all nodes", [&] {
-    const HttpResult result = cluster_->send_request(leader, "GET", "/v1/events");
-    if (!result.has_status(200)) return false;
-    const std::string cursor = json::parse(result.response->body)["next_cursor"];
-    query_ = "?cursor=" + cursor;
-    return decode_event_cursor(cursor).positions.size() == 3;
-  });
+  take_first_cursor(leader);
   end_calls(20);
   cluster_->kill_node(leader);
   end_calls(20);
@@ -56,6 +60,24 @@ TEST_F(EventStreamTest, CrashOfTheLeaderLosesNoRecordAndThatOfAllNodesIsAGap) {
   cluster_->wait_until_ready();
   read_events();
   EXPECT_TRUE(has_gap_);
+}
+
+// A paused node answers nothing, as a host without power does.
+TEST_F(EventStreamTest, NodeThatDoesNotAnswerOccupiesNoWorker) {
+  constexpr size_t kReaderCount = 24;
+  create_cluster();
+  const size_t paused_node = (cluster_->wait_for_leader() + 1) % 3;
+  take_first_cursor(paused_node);
+  cluster_->get_process(paused_node).send_signal(SIGSTOP);
+  // If each of them waited for the paused node, the last would need 36 s.
+  std::vector<std::jthread> readers(kReaderCount);
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
+      EXPECT_TRUE(cluster_->send_request((paused_node + 1) % 3, "GET", "/v1/events" + query_, "", 20s).has_status(200));
+    });
+  }
+  readers.clear();
+  cluster_->get_process(paused_node).send_signal(SIGCONT);
 }
 
 }  // namespace

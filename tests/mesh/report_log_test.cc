@@ -15,14 +15,14 @@ using testing::SizeIs;
 class ReportLogTest : public testing::Test {
  protected:
   void add_report(size_t record_count = 0) {
-    for (size_t index = 0; index < record_count; ++index) board_.add_quality_record({.call_id = ++last_call_id_});
     now_ += kLoadReportInterval;
-    log_.add_report(now_, board_.take_load_report());
+    for (size_t index = 0; index < record_count; ++index) board_.add_quality_record(now_, {.call_id = ++last_call_id_});
+    log_.add_report(now_, board_.take_load_report(now_));
   }
 
   LoadReport send_report(size_t node_index, ReportResult result = ReportResult::kAccepted) {
     LoadReport report = log_.build_report(now_, node_index);
-    log_.record_result(node_index, result);
+    log_.record_result(now_, node_index, result);
     return report;
   }
 
@@ -56,6 +56,36 @@ TEST_F(ReportLogTest, RecordIsRepeatedWithItsIdAndAgeUntilEachNodeHasIt) {
   EXPECT_NE(repeated.ended_calls[1].record_id, repeated.ended_calls[0].record_id);
   EXPECT_EQ(repeated.ended_calls[1].session.age_ms, 500);
   EXPECT_FALSE(log_.has_pending_records());
+}
+
+TEST_F(ReportLogTest, AgesIncludeThePauseBeforeTheNextReport) {
+  board_.add_quality_record(now_, {.session = {.age_ms = 10}});
+  board_.add_status_change(now_, {.age_ms = 20});
+  now_ += 8s;
+  add_report();
+  now_ += 1s;
+  const LoadReport report = send_report(0);
+  EXPECT_EQ(report.ended_calls.at(0).session.age_ms, 9510);
+  EXPECT_EQ(report.status_changes.at(0).age_ms, 9520);
+}
+
+TEST_F(ReportLogTest, NodeThatIsDownCostsTheOthersNoStatusChange) {
+  add_report(kMaxPendingRecordCount / 2);
+  while (log_.has_backlog(0)) send_report(0, ReportResult::kAcceptedByLeader);
+  board_.add_status_change(now_, {});
+  add_report();
+  EXPECT_THAT(send_report(0).status_changes, SizeIs(1));
+}
+
+TEST_F(ReportLogTest, RangeShowsTheRecordsThatANodeHasMissed) {
+  add_report(3);
+  send_report(0, ReportResult::kAcceptedByLeader);
+  now_ += ReportLog::kRecordLifetime;
+  add_report(1);
+  const RecordRange range = send_report(1).record_range.value();
+  EXPECT_EQ(range.first_number, 3);
+  EXPECT_EQ(range.preceding_age, ReportLog::kRecordLifetime + kLoadReportInterval);
+  EXPECT_EQ(range.leader_contact_duration, 0s);
 }
 
 TEST_F(ReportLogTest, NodeThatStartsToForwardGetsWhatTheLeaderMissed) {

@@ -39,19 +39,26 @@ void CallerSession::record_heartbeat(bool starts_span) {
   if (!recorder_) {
     recorder_ = std::make_unique<SessionRecorder>(time, get_details());
     has_reported_start_ = false;
-    reported_degradation_ = continues_call ? std::nullopt : std::optional(false);
+    // An instance with an introduction's counts has had a session, which may have ended while it was degraded.
+    const bool has_earlier_session =
+        heartbeat_.introduction && heartbeat_.introduction->counted_quality != ReceptionCounts();
+    const bool has_ended_degraded = parts_.callers.take_degraded_end(grant_);
+    reported_degradation_ = has_earlier_session || has_ended_degraded ? std::nullopt : std::optional(false);
   }
-  if (continues_call && !std::exchange(has_reported_start_, true)) report_quality({.end = SessionEnd::kOngoing});
+  if (continues_call && !std::exchange(has_reported_start_, true)) {
+    report_quality({.end = SessionEnd::kOngoing});
+    reported_degradation_.reset();
+  }
   recorder_->record_state(time, get_details());
-  report_status_change();
+  if (reported_degradation_ != is_degraded() && worker_.now >= status_report_time_ + kMinStatusChangeInterval)
+    report_status_change(time, is_degraded() ? heartbeat_.reason : StatusReason::kNone);
 }
 
-void CallerSession::report_status_change() {
-  if (reported_degradation_ == is_degraded() || worker_.now < status_report_time_ + kMinStatusChangeInterval) return;
-  reported_degradation_ = is_degraded();
+void CallerSession::report_status_change(Instant time, StatusReason reason) {
+  reported_degradation_ = reason != StatusReason::kNone;
   status_report_time_ = worker_.now;
   worker_.shared.board.add_status_change(
-      {grant_.call_id, grant_.participant, is_degraded() ? heartbeat_.reason : StatusReason::kNone});
+      worker_.now, {grant_.call_id, grant_.participant, reason, static_cast<uint32_t>((worker_.now - time) / 1ms)});
 }
 
 Instant CallerSession::get_caller_time(uint32_t uptime_ms) const {
@@ -84,18 +91,22 @@ void CallerSession::finish_recording(SessionEnd end, Instant end_time) {
   SessionSummary summary = recorder_->take_summary(end_time, get_details(), end);
   summary.age_ms += (worker_.now - end_time) / 1ms;
   report_quality(summary);
+  // A later opening of the call may not know of this one, and would not report that it is healthy.
+  if (reported_degradation_.value_or(false) && state_ != State::kDeleted) {
+    if (end == SessionEnd::kClosed) report_status_change(end_time, StatusReason::kNone);
+    if (end == SessionEnd::kLost) parts_.callers.record_degraded_end(grant_);
+  }
   recorder_.reset();
 }
 
 void CallerSession::report_quality(const SessionSummary& summary) {
-  worker_.shared.board.add_quality_record({.call_id = grant_.call_id,
-                                           .participant = grant_.participant,
-                                           .counts = heartbeat_.quality,
-                                           .session = summary,
-                                           .instance_id = rank_.id,
-                                           .uptime_ms = heartbeat_.uptime_ms,
-
-                                           .omits_session = !recorder_});
+  worker_.shared.board.add_quality_record(worker_.now, {.call_id = grant_.call_id,
+                                                        .participant = grant_.participant,
+                                                        .counts = heartbeat_.quality,
+                                                        .session = summary,
+                                                        .instance_id = rank_.id,
+                                                        .uptime_ms = heartbeat_.uptime_ms,
+                                                        .omits_session = !recorder_});
 }
 
 void CallerSession::start_counting(const ReceptionCounts& counted_quality) {

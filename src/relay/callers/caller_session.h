@@ -224,7 +224,8 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   // Reports the time as the primary, if there was one. An awaited end overrides both parameters.
   void finish_recording(SessionEnd end, Instant end_time);
   void report_quality(const SessionSummary& summary);
-  void report_status_change();
+  // reason is kNone unless the caller is degraded.
+  void report_status_change(Instant time, StatusReason reason);
 
   uint64_t closed_link_bytes_ = 0;
   // Null on a standby.

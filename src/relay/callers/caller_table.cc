@@ -21,6 +21,8 @@ const LimitCounter kSessionLimit("caller_sessions", "callers are refused; raise 
 // An evicted participant starts anew: with full token buckets, and the rank of a new call.
 constexpr size_t kMaxRecentParticipantCount = 32'768;
 constexpr Duration kParticipantLifetime = 10s;
+// Above the default idle timeout, after which a call without callers is released.
+constexpr Duration kDegradedEndLifetime = 1h;
 // No caller receives this many packets between two heartbeats; a larger step is a false report.
 constexpr uint32_t kMaxPacketCountStep = 100'000;
 
@@ -35,7 +37,8 @@ CallerTable::CallerTable(WorkerContext& worker, const CallerSession::Parts& part
     : worker_(worker),
       parts_(parts),
       revoked_calls_(kMaxRevokedCount, kRevocationLifetime),
-      recent_participants_(kMaxRecentParticipantCount, kParticipantLifetime) {}
+      recent_participants_(kMaxRecentParticipantCount, kParticipantLifetime),
+      degraded_ends_(kMaxRecentParticipantCount, kDegradedEndLifetime) {}
 
 void CallerTable::receive_hello(const NetworkPath& source, const Hello& hello) {
   const std::optional<Grant> grant = authenticate_caller(hello, worker_.keys, worker_.shared.config.self.id);
@@ -174,6 +177,17 @@ void CallerTable::add_received_packets(const ReceptionCounts& previous, const Re
     expected_packets_[index] += expected;
     on_time_packets_[index] += on_time;
   }
+}
+
+void CallerTable::record_degraded_end(const Grant& grant) {
+  degraded_ends_.remove_expired(worker_.now);
+  degraded_ends_.insert_entry(worker_.now, {grant.call_id, grant.participant}, true);
+}
+
+bool CallerTable::take_degraded_end(const Grant& grant) {
+  const bool has_entry = degraded_ends_.find_entry({grant.call_id, grant.participant}) != nullptr;
+  degraded_ends_.erase_entry({grant.call_id, grant.participant});
+  return has_entry;
 }
 
 void CallerTable::fill_status(WorkerStatus& worker_status) const {

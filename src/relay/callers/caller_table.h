@@ -40,6 +40,10 @@ class CallerTable {
   // A shed caller sends little, so it would learn of a higher limit late, and the worker would restore too much.
   void announce_cpu_limit();
   void add_received_packets(const ReceptionCounts& previous, const ReceptionCounts& current);
+  // The participant has fallen silent, and its last reported status is degraded.
+  void record_degraded_end(const Grant& grant);
+  // Returns whether record_degraded_end was called for the participant since the last call.
+  bool take_degraded_end(const Grant& grant);
   void fill_status(WorkerStatus& worker_status) const;
 
  private:
@@ -60,6 +64,7 @@ class CallerTable {
   bool are_revocations_stale_ = false;
   // Those of which a session has recently closed.
   ExpiringTable<std::pair<CallId, ParticipantIndex>, std::shared_ptr<ParticipantState>> recent_participants_;
+  ExpiringTable<std::pair<CallId, ParticipantIndex>, bool> degraded_ends_;
   std::array<uint64_t, kLayerCount> expected_packets_{};
   std::array<uint64_t, kLayerCount> on_time_packets_{};
 };

@@ -13,7 +13,8 @@ constexpr Duration kMaxMoveDelay = 1s;
 SessionRecorder::SessionRecorder(Instant now, const CallerDetails& details)
     : start_time_(now),
       initial_downlink_bytes_(details.downlink_bytes),
-      initial_policed_packets_(details.policed_packets) {}
+      initial_policed_packets_(details.policed_packets),
+      summary_{.failover_index = details.quality.failover_count} {}
 
 void SessionRecorder::record_state(Instant now, const CallerDetails& details) {
   const auto time_ms = static_cast<uint32_t>(std::max<int64_t>((now - start_time_) / 1ms, summary_.duration_ms));

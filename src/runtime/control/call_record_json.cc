@@ -79,7 +79,7 @@ struct RecordFormatter {
     });
     json& sessions = participant["sessions"] = json::array();
     for (const ReportedSession* session : ordered) sessions.push_back(describe_session(*session));
-    const std::optional<ReceptionCounts> total = history.qualities[index].get_total();
+    const std::optional<ReceptionCounts> total = history.get_total(index);
     participant["quality"] = total ? describe_reception(*total) : json();
   }
 };

@@ -16,13 +16,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Also the resolution of a record's end_time.
 constexpr Duration kWriteInterval = 200ms;
 // A leader that stops admits nothing until it has handed over.
 constexpr Duration kLastWriteTimeout = 1s;
 // After it, the node starts while the load continues, because the disk may hang.
 constexpr Duration kSessionLoadTimeout = 3s;
 constexpr Duration kSessionSaveRetryInterval = 1min;
+// After a crash, the calls that had no session within this time have incomplete records on this node.
+constexpr Duration kCheckpointInterval = 5s;
 // About 130,000 records: 16 s at 8,000 a second, and 20 minutes at 100.
 constexpr size_t kMaxQueuedBytes = 256 << 20;
 // After a failed write, up to this many records are written again.
@@ -66,8 +67,12 @@ void CallRecordLog::start_writing(LedgerReplicator& replicator) {
 }
 
 void CallRecordLog::load_live_sessions() try {
-  for (const ReportedSession& session : session_file_.load_sessions())
+  std::optional<HistoryCheckpoint> checkpoint;
+  for (const ReportedSession& session : session_file_.load_sessions(&checkpoint))
     modify_service([&](AdmissionService& service, Instant now) { service.add_session(now, session); });
+  if (checkpoint)
+    modify_service(
+        [&](AdmissionService& service, Instant) { service.get_call_histories().restore_checkpoint(*checkpoint); });
 } catch (const std::exception& error) {
   log_warning("the sessions of live calls were not loaded", {{"error", error.what()}});
 }
@@ -77,8 +82,7 @@ void CallRecordLog::stop_writing() {
   last_write_ = std::async(std::launch::async, [this] {
     write_thread_.reset();
     session_load_.wait();
-    if (replacement_time_ != kNever) replacement_time_ = kDistantPast;
-    write_ended_calls();
+    write_last_calls();
   });
   last_write_.wait_for(kLastWriteTimeout);
   const std::scoped_lock lock(replicator_mutex_);
@@ -96,15 +100,20 @@ void CallRecordLog::require_free_space(const fs::path& directory) const {
     throw std::runtime_error(directory.string() + " has less than twice min_free_disk_mib free");
 }
 
-void CallRecordLog::save_live_sessions(const std::vector<ReportedSession>& unsaved_sessions) try {
+void CallRecordLog::save_live_sessions(const EndedCalls& ended) try {
+  const std::vector<ReportedSession>& unsaved_sessions = ended.unsaved_sessions;
+  const HistoryCheckpoint& checkpoint = ended.checkpoint;
   const bool is_incomplete = replacement_time_ != kNever;
-  if (config_.max_bytes == 0 || (is_incomplete ? read_monotonic_clock() < replacement_time_ : unsaved_sessions.empty()))
-    return;
+  const bool is_due = is_incomplete
+                          ? read_monotonic_clock() >= replacement_time_
+                          : !unsaved_sessions.empty() || (ended.has_live_calls && checkpoint.time >= checkpoint_time_);
+  if (config_.max_bytes == 0 || !is_due) return;
+  checkpoint_time_ = checkpoint.time + kCheckpointInterval;
   fs::create_directories(config_.directory);
   require_free_space(config_.directory);
   if (!is_incomplete && unsaved_sessions.size() < CallHistoryTable::kMaxUnsavedSessionCount &&
       !session_file_.needs_replacement())
-    return session_file_.append_sessions(unsaved_sessions);
+    return session_file_.append_sessions(unsaved_sessions, checkpoint);
   std::vector<ReportedSession> sessions;
   for (LiveSessionPage page{.next_call_id = 0}; page.next_call_id;) {
     const auto read_page = [&](AdmissionService& service, Instant) {
@@ -113,31 +122,58 @@ void CallRecordLog::save_live_sessions(const std::vector<ReportedSession>& unsav
     if (!modify_service(read_page)) throw std::runtime_error("the disk was too slow for the node's stop");
     std::ranges::move(page.sessions, std::back_inserter(sessions));
   }
-  session_file_.replace_sessions(sessions);
+  session_file_.replace_sessions(sessions, checkpoint);
   replacement_time_ = kNever;
 } catch (const std::exception& error) {
   log_warning("the sessions of live calls were not saved", {{"error", error.what()}});
   replacement_time_ = read_monotonic_clock() + kSessionSaveRetryInterval;
 }
 
-Duration CallRecordLog::write_ended_calls() {
-  write_time_ = read_monotonic_clock();
-  EndedCalls ended;
-  std::shared_ptr<const RelayDirectory> relays;
-  const bool has_service = modify_service([&](AdmissionService& service, Instant now) {
-    ended = service.take_ended_calls(now, replicator_->has_current_ledger());
-    relays = service.get_ledger().get_directory();
+std::optional<CallRecordLog::TakenCalls> CallRecordLog::take_ended_calls() {
+  std::optional<TakenCalls> taken;
+  modify_service([&](AdmissionService& service, Instant now) {
+    event_log_.announce_peer_records(service.get_call_histories());
+    taken = {service.take_ended_calls(now, replicator_->has_current_ledger()), service.get_ledger().get_directory()};
   });
-  if (!has_service) return kWriteInterval;
-  const std::string event_error = write_events(queue_records(ended, *relays), ended.progress);
+  return taken;
+}
+
+void CallRecordLog::write_taken_calls(const TakenCalls& taken) {
+  const std::string event_error = write_events(queue_records(taken.ended, *taken.relays), taken.ended.progress);
   try {
     if (!queued_records_.empty()) write_queued_records();
     set_write_error(event_error);
   } catch (const std::exception& error) {
     set_write_error(error.what());
   }
-  save_live_sessions(ended.unsaved_sessions);
-  return ended.has_more ? 0s : kWriteInterval;
+}
+
+Duration CallRecordLog::write_ended_calls() {
+  write_time_ = read_monotonic_clock();
+  const std::optional<TakenCalls> taken = take_ended_calls();
+  if (!taken) return kWriteInterval;
+  write_taken_calls(*taken);
+  save_live_sessions(taken->ended);
+  return taken->ended.has_more ? 0s : kWriteInterval;
+}
+
+// The service is available only for kLastWriteTimeout, so everything is taken from it before any record is formatted.
+void CallRecordLog::write_last_calls() {
+  modify_service([](AdmissionService& service, Instant) { service.get_call_histories().stop_waiting(); });
+  std::vector<TakenCalls> results;
+  std::vector<ReportedSession> unsaved_sessions;
+  while (results.empty() || results.back().ended.has_more) {
+    std::optional<TakenCalls> taken = take_ended_calls();
+    if (!taken) break;
+    std::ranges::move(taken->ended.unsaved_sessions, std::back_inserter(unsaved_sessions));
+    results.push_back(std::move(*taken));
+  }
+  if (results.empty()) return;
+  if (replacement_time_ != kNever) replacement_time_ = kDistantPast;
+  checkpoint_time_ = kDistantPast;
+  results.back().ended.unsaved_sessions = std::move(unsaved_sessions);
+  save_live_sessions(results.back().ended);
+  for (const TakenCalls& taken : results) write_taken_calls(taken);
 }
 
 std::string CallRecordLog::queue_records(const EndedCalls& ended, const RelayDirectory& relays) {
@@ -147,7 +183,7 @@ std::string CallRecordLog::queue_records(const EndedCalls& ended, const RelayDir
   for (const ReportedStatusChange& change : ended.status_changes)
     events += format_status_event(change, now, wall_time) + ',';
   for (const CallHistory& call : ended.calls) {
-    const bool needs_line = config_.max_bytes > 0 && !call.is_only_event;
+    const bool needs_line = config_.max_bytes > 0;
     if (!needs_line && event_config_.max_bytes == 0) continue;
     std::string record = format_call_record(call, relays, now, wall_time);
     events.append(R"({"type":"call_ended","record":)").append(record).append("},");

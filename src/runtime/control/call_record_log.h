@@ -42,6 +42,11 @@ class CallRecordLog {
   void search_records(const HttpRequest& request, const HttpResponder& respond);
 
  private:
+  struct TakenCalls {
+    EndedCalls ended;
+    std::shared_ptr<const RelayDirectory> relays;
+  };
+
   void start_writing(LedgerReplicator& replicator);
   void load_live_sessions();
   void stop_writing();
@@ -49,6 +54,11 @@ class CallRecordLog {
   bool modify_service(const LedgerReplicator::ServiceAction& action);
   // Returns how long to wait before the next call.
   Duration write_ended_calls();
+  // Also writes the records that still wait for sessions, because no later process of this node knows of them.
+  void write_last_calls();
+  // Returns nullopt after stop_writing.
+  std::optional<TakenCalls> take_ended_calls();
+  void write_taken_calls(const TakenCalls& taken);
   // Returns the events of ended, as in EventBlock.
   std::string queue_records(const EndedCalls& ended, const RelayDirectory& relays);
   // Returns the error, or an empty string.
@@ -60,7 +70,7 @@ class CallRecordLog {
   Duration fail_stalled_searches();
   void require_free_space(const std::filesystem::path& directory) const;
   // Logs a failure, after which a later call replaces the whole file.
-  void save_live_sessions(const std::vector<ReportedSession>& unsaved_sessions);
+  void save_live_sessions(const EndedCalls& ended);
 
   const CallRecordConfig config_;
   const uint64_t min_free_disk_bytes_;
@@ -71,6 +81,8 @@ class CallRecordLog {
   LiveSessionFile session_file_;
   // When session_file_ must next be replaced; kNever while it has every session.
   Instant replacement_time_ = kNever;
+  // When a checkpoint is due even without a new session.
+  Instant checkpoint_time_ = kDistantPast;
   std::deque<std::string> queued_records_;
   size_t queued_bytes_ = 0;
   mutable std::mutex error_mutex_;

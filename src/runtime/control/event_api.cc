@@ -10,8 +10,10 @@
 namespace wovenline {
 namespace {
 
-constexpr Duration kSampleInterval = 1s;
+constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kQueryTimeout = 3s;
+// A node that restarts within this time causes no gap for a cursor that only its log continues.
+constexpr Duration kMaxAbsenceDuration = 10s;
 constexpr size_t kMaxTaskCount = 32;
 
 HttpRequest make_query_request(const ControlConfig& config, const EventQuery& query) {
@@ -34,7 +36,11 @@ void EventApi::TaskQueue::post_task(const HttpResponder& respond, std::function<
     return respond(make_error_response(503, "overloaded", "too many reads of the events are waiting"));
   }
   workers.post_task([this, respond, build_response = std::move(build_response)] {
-    respond(build_response());
+    try {
+      respond(build_response());
+    } catch (const std::exception& error) {
+      respond(make_error_response(503, "no_leader", fmt::format("the event log cannot be read: {}", error.what())));
+    }
     --task_count;
   });
 }
@@ -51,8 +57,13 @@ void EventApi::serve_reader(const HttpRequest& request, const HttpResponder& res
 }
 
 HttpResponse EventApi::build_page_response(const EventCursor& cursor) {
+  const auto config = config_.get_config();
+  std::vector<std::string> peer_names;
+  for (const ControlNodeAddress& node : config->nodes) {
+    if (node.name != config->name) peer_names.push_back(node.name);
+  }
   std::optional<EventPage> page =
-      read_event_page(cursor, config_.get_config()->name, std::bind_front(&EventApi::query_node, this));
+      read_event_page(cursor, config->name, std::bind_front(&EventApi::query_node, this), peer_names);
   if (!page) return make_error_response(503, "no_leader", "this node reaches no event log that is current");
   if (!page->events.empty()) page->events.pop_back();
   return {.status = 200,
@@ -74,7 +85,33 @@ EventPage EventApi::query_node(const EventQuery& query) {
   if (query.position.node_name == config->name) return log_.answer_query(read_monotonic_clock(), query);
   const ControlNodeAddress* node = config->find_node(query.position.node_name);
   if (node == nullptr) return {EventReadResult::kLost};
-  return parse_page(client_.fetch_response(node->url, make_query_request(*config, query), kQueryTimeout));
+  // Each request to a host without power would occupy a worker for kQueryTimeout.
+  if (const std::optional<EventReadResult> failure = find_peer_failure(node->name)) return {*failure};
+  const Instant send_time = read_monotonic_clock();
+  const HttpResult result = client_.fetch_response(node->url, make_query_request(*config, query), kQueryTimeout);
+  record_peer_result(node->name, send_time, result);
+  return result.has_status(200) ? parse_page(result)
+                                : EventPage{find_peer_failure(node->name).value_or(EventReadResult::kStalled)};
+}
+
+std::optional<EventReadResult> EventApi::find_peer_failure(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const auto peer = peers_.find(name);
+  if (peer == peers_.end() || peer->second.failure_time < peer->second.reply_time) return std::nullopt;
+  // This node may itself have been paused, so only the time between failures counts.
+  const Duration absence_duration = peer->second.failure_time - peer->second.first_failure_time;
+  return absence_duration > kMaxAbsenceDuration ? EventReadResult::kLost : EventReadResult::kStalled;
+}
+
+void EventApi::record_peer_result(const std::string& name, Instant send_time, const HttpResult& result) {
+  const std::scoped_lock lock(mutex_);
+  PeerState& peer = peers_[name];
+  if (result.has_status(200)) {
+    peer.reply_time = std::max(peer.reply_time, send_time);
+  } else if (send_time > std::max(peer.reply_time, peer.failure_time)) {
+    if (peer.failure_time < peer.reply_time) peer.first_failure_time = send_time;
+    peer.failure_time = send_time;
+  }
 }
 
 Duration EventApi::sample_peer_positions() {
@@ -82,11 +119,9 @@ Duration EventApi::sample_peer_positions() {
   for (const ControlNodeAddress& node : config->nodes) {
     if (node.name == config->name || config->events.max_bytes == 0) continue;
     client_.send_request(node.url, make_query_request(*config, {EventReadMode::kSeekEnd, {node.name}}), kQueryTimeout,
-                         [&log = log_](const HttpResult& result) {
-                           const EventPage page = parse_page(result);
-                           if (page.next_cursor.positions.empty()) return;
-                           log.add_peer_position(read_monotonic_clock(), page.next_cursor.positions.front(),
-                                                 page.ledger_sequence);
+                         [this, name = node.name, send_time = read_monotonic_clock()](const HttpResult& result) {
+                           record_peer_result(name, send_time, result);
+                           log_.add_peer_end(read_monotonic_clock(), parse_page(result));
                          });
   }
   return kSampleInterval;

@@ -30,12 +30,26 @@ class EventApi {
     void post_task(const HttpResponder& respond, std::function<HttpResponse()> build_response);
   };
 
+  // What the samples show of another node.
+  struct PeerState {
+    // When the newest request that it has answered was sent.
+    Instant reply_time = kDistantPast + 1us;
+    // The same, of the first and the newest of the failed requests that have followed a reply.
+    Instant first_failure_time = kDistantPast;
+    Instant failure_time = kDistantPast;
+  };
+
   HttpResponse build_page_response(const EventCursor& cursor);
   EventPage query_node(const EventQuery& query);
+  // Returns what a query of that node counts as while the node does not answer, and otherwise nullopt.
+  std::optional<EventReadResult> find_peer_failure(const std::string& name);
+  void record_peer_result(const std::string& name, Instant send_time, const HttpResult& result);
   Duration sample_peer_positions();
 
   const LiveConfig& config_;
   EventLog& log_;
+  std::mutex mutex_;
+  std::map<std::string, PeerState> peers_;
   HttpClient client_;
   TaskQueue reader_tasks_;
   TaskQueue peer_tasks_;

@@ -27,6 +27,18 @@ EventPage complete_cursor(EventPage page, const EventCursor& previous) {
   return page;
 }
 
+// A node that has just started has no positions of the others yet, and its reader must outlast it.
+std::optional<EventPage> read_first_page(const std::string& own_name, const EventSource& query_node,
+                                         const std::vector<std::string>& peer_names) {
+  EventPage page = query_node({EventReadMode::kSeekEnd, {own_name}});
+  if (page.result != EventReadResult::kRead) return std::nullopt;
+  for (const std::string& name : peer_names) {
+    const EventPage end = query_node({EventReadMode::kSeekEnd, {name}});
+    if (!end.next_cursor.positions.empty()) page.next_cursor.advance_position(end.next_cursor.positions.front());
+  }
+  return page;
+}
+
 }  // namespace
 
 void EventCursor::advance_position(const EventPosition& position) {
@@ -54,7 +66,8 @@ EventCursor decode_event_cursor(const std::string& text) {
 }
 
 std::optional<EventPage> read_event_page(const EventCursor& cursor, const std::string& own_name,
-                                         const EventSource& query_node) {
+                                         const EventSource& query_node, const std::vector<std::string>& peer_names) {
+  if (cursor.positions.empty()) return read_first_page(own_name, query_node, peer_names);
   bool has_stalled_node = false;
   for (const EventPosition& position : cursor.positions) {
     EventPage page = query_node({EventReadMode::kContinue, position});
@@ -70,7 +83,7 @@ std::optional<EventPage> read_event_page(const EventCursor& cursor, const std::s
   if (query_node(queries.back()).result != EventReadResult::kRead) return std::nullopt;
   for (const EventQuery& query : queries) {
     EventPage page = query_node(query);
-    page.has_gap = !cursor.positions.empty();
+    page.has_gap = true;
     if (page.result == EventReadResult::kRead) return complete_cursor(std::move(page), cursor);
   }
   return std::nullopt;

@@ -3,12 +3,16 @@
 namespace wovenline {
 namespace {
 
-// A relay's report reaches the nodes within this time of each other, also if one must forward it.
+// Assumed only for the unnumbered records of a relay or a node of 0.3.0: a report reaches all nodes within this time.
 constexpr Duration kMaxReportSkew = 5s;
 // Without events, the positions of the other nodes are stored this often.
 constexpr Duration kIdleBlockInterval = 1s;
 constexpr Duration kStallTimeout = 3s;
-// Half an hour of four other nodes. Losing the oldest only repeats more events after a failover.
+// After this time, the readers of a stalled log get a gap if no other log continues their cursors.
+constexpr Duration kMaxStallDuration = 20s;
+// A log whose thread hangs keeps no more of them, because each has the positions of all relays.
+constexpr size_t kMaxUnannouncedSampleCount = 64;
+// Eight minutes of four other nodes. Losing the oldest only repeats more events after a failover.
 constexpr size_t kMaxSampleCount = 8192;
 // A page ends with the block that exceeds either.
 constexpr size_t kPageSize = 1 << 20;
@@ -25,36 +29,56 @@ void EventLog::write_events(Instant now, std::string events, const HistoryProgre
   }
   if (std::exchange(loss_count_, progress.loss_count) != progress.loss_count || was_loading) record_loss();
   const EventCursor peers = take_passed_samples(now, progress);
+  has_unstored_positions_ |= peers.positions != peer_positions_.positions;
   const bool is_due = !events.empty() || !files_.get_end_position() ||
-                      (peers.positions != peer_positions_.positions && now - block_time_ >= kIdleBlockInterval);
+                      (has_unstored_positions_ && (progress.is_stopping || now - block_time_ >= kIdleBlockInterval));
   if (is_due) {
     files_.append_block({std::move(events), peers.positions});
     block_time_ = now;
+    has_unstored_positions_ = false;
   }
   const std::scoped_lock lock(mutex_);
   peer_positions_ = peers;
-  if (progress.has_current_ledger) progress_time_ = now;
+  if (progress.has_current_ledger) progress_time_ = std::min(now, progress.wait_start_time);
 }
 
 void EventLog::record_loss() { files_.end_chain(); }
 
 EventCursor EventLog::take_passed_samples(Instant now, const HistoryProgress& progress) {
   const std::scoped_lock lock(mutex_);
-  ledger_sequence_ = progress.applied_sequence;
+  progress_ = progress;
   EventCursor peers = peer_positions_;
   std::erase_if(samples_, [&](const PeerSample& sample) {
-    const bool is_passed = sample.ledger_sequence <= progress.complete_sequence &&
-                           sample.time + kMaxReportSkew <= std::min(now, progress.complete_time);
+    const Duration skew = sample.are_records_numbered && progress.are_records_numbered ? 0s : kMaxReportSkew;
+    const bool is_passed = !sample.record_positions && sample.ledger_sequence <= progress.complete_sequence &&
+                           sample.time + skew < std::min(now, progress.complete_time);
     if (is_passed) peers.advance_position(sample.position);
     return is_passed;
   });
   return peers;
 }
 
-void EventLog::add_peer_position(Instant now, const EventPosition& position, uint64_t ledger_sequence) {
+void EventLog::add_peer_end(Instant now, const EventPage& page) {
+  if (page.next_cursor.positions.empty()) return;
+  PeerSample sample{now, page.next_cursor.positions.front(), page.ledger_sequence, page.record_time.has_value()};
+  if (page.record_time) {
+    for (RecordPosition& position : sample.record_positions.emplace(page.record_positions))
+      position.change_time += now - *page.record_time;
+  }
   const std::scoped_lock lock(mutex_);
+  if (sample.record_positions && unannounced_sample_count_ == kMaxUnannouncedSampleCount) return;
+  unannounced_sample_count_ += sample.record_positions ? 1 : 0;
   if (samples_.size() == kMaxSampleCount) samples_.pop_front();
-  samples_.push_back({now, position, ledger_sequence});
+  samples_.push_back(std::move(sample));
+}
+
+void EventLog::announce_peer_records(CallHistoryTable& histories) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(unannounced_sample_count_, 0) == 0) return;
+  for (PeerSample& sample : samples_) {
+    if (const auto positions = std::exchange(sample.record_positions, std::nullopt))
+      histories.add_peer_positions(sample.time, *positions);
+  }
 }
 
 EventPage EventLog::read_blocks(EventPosition position) const {
@@ -77,7 +101,7 @@ EventPage EventLog::read_blocks(EventPosition position) const {
 
 EventPage EventLog::answer_query(Instant now, const EventQuery& query) const {
   std::unique_lock lock(mutex_);
-  const bool is_stalled = now - progress_time_ > kStallTimeout;
+  const Duration stall_duration = now - progress_time_;
   const EventCursor peers = peer_positions_;
   lock.unlock();
   EventPage page;
@@ -90,10 +114,16 @@ EventPage EventLog::answer_query(Instant now, const EventQuery& query) const {
   } else if (const std::optional<EventPosition> position = files_.get_end_position()) {
     page.next_cursor = {{*position}};
   }
-  if (page.next_cursor.positions.empty() || (is_stalled && page.events.empty())) return {EventReadResult::kStalled};
+  const bool has_block = query.mode == EventReadMode::kContinue && page.next_cursor.positions.front() != query.position;
+  if (page.next_cursor.positions.empty() || (stall_duration > kStallTimeout && !has_block))
+    return {stall_duration > kMaxStallDuration ? EventReadResult::kLost : EventReadResult::kStalled};
   for (const EventPosition& peer : peers.positions) page.next_cursor.advance_position(peer);
   lock.lock();
-  page.ledger_sequence = ledger_sequence_;
+  page.ledger_sequence = progress_.applied_sequence;
+  if (query.mode == EventReadMode::kSeekEnd && progress_.are_records_numbered) {
+    page.record_positions = progress_.record_positions;
+    page.record_time = now;
+  }
   return page;
 }
 

@@ -18,8 +18,10 @@ class EventLog {
   void write_events(Instant now, std::string events, const HistoryProgress& progress);
   // The caller has lost events.
   void record_loss();
-  // The end of another node's log, when that node had applied ledger_sequence.
-  void add_peer_position(Instant now, const EventPosition& position, uint64_t ledger_sequence);
+  // page is another node's answer to kSeekEnd.
+  void add_peer_end(Instant now, const EventPage& page);
+  // Tells histories which records the other nodes have. Precedes the take_ended_calls of each write_events.
+  void announce_peer_records(CallHistoryTable& histories);
   EventPage answer_query(Instant now, const EventQuery& query) const;
 
  private:
@@ -27,6 +29,9 @@ class EventLog {
     Instant time;
     EventPosition position;
     uint64_t ledger_sequence = 0;
+    bool are_records_numbered = false;
+    // nullopt once they are announced.
+    std::optional<std::vector<RecordPosition>> record_positions;
   };
 
   // Adds to peer_positions_ those that precede no event which this node has yet to write.
@@ -36,12 +41,15 @@ class EventLog {
   EventFiles files_;
   uint64_t loss_count_ = 0;
   bool is_ledger_loading_ = false;
+  bool has_unstored_positions_ = false;
   Instant block_time_ = kDistantPast;
   mutable std::mutex mutex_;
   std::deque<PeerSample> samples_;
-  // Of the last block.
+  size_t unannounced_sample_count_ = 0;
+  // Of the last block, or later ones that precede no further event.
   EventCursor peer_positions_;
-  uint64_t ledger_sequence_ = 0;
+  // Of the last write_events with a loaded ledger.
+  HistoryProgress progress_;
   // When the log was last known to be current.
   Instant progress_time_ = kDistantPast;
 };

@@ -27,6 +27,13 @@ LedgerReplicator::LedgerReplicator(const LiveConfig& config, MemberSupervisor& s
       store_(config.get_config()->etcd),
       service_(config.get_config()->admission, read_monotonic_clock(), entropy_),
       auditor_(config, supervisor),
+      // A leader learns the same from each batch that is confirmed.
+      head_reader_(
+          config.get_config()->etcd, [this] { return !is_leader_ && has_current_ledger(); },
+          [this](Instant time, uint64_t sequence) {
+            const std::scoped_lock lock(mutex_);
+            service_.record_ledger_head(time, sequence);
+          }),
       thread_([this] { return run_step(); }) {}
 
 void LedgerReplicator::modify_service(const ServiceAction& action) {

@@ -10,6 +10,7 @@
 #include "net/clocks.h"
 #include "runtime/control/buffered_entropy.h"
 #include "runtime/control/ledger_auditor.h"
+#include "runtime/control/ledger_head_reader.h"
 #include "runtime/control/log_preloader.h"
 
 namespace wovenline {
@@ -103,6 +104,7 @@ class LedgerReplicator {
   std::string last_error_;
 
   LedgerAuditor auditor_;
+  LedgerHeadReader head_reader_;
   PeriodicThread thread_;
 };
 

@@ -78,6 +78,12 @@ LogPage LedgerStore::read_page(uint64_t first_sequence, size_t batch_count) {
 
 LogHead LedgerStore::read_head() { return parse_stored_record<LogHead>(kHeadKey, read_entries(kHeadKey)); }
 
+LogHead LedgerStore::read_committed_head(Duration timeout) {
+  EtcdTransaction transaction;
+  transaction.add_linearizable_read(kHeadKey);
+  return parse_stored_record<LogHead>(kHeadKey, execute_transaction(transaction, timeout).reads.at(0));
+}
+
 std::vector<std::string> LedgerStore::read_batches(uint64_t first_sequence, size_t batch_count) {
   std::vector<std::string> batches;
   for (EtcdEntry& entry :

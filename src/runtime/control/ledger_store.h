@@ -56,6 +56,8 @@ class LedgerStore {
 
   // Reads one consistent state of the local member, which may be behind, with up to batch_count batches.
   LogPage read_page(uint64_t first_sequence, size_t batch_count);
+  // Reads the state of a quorum.
+  LogHead read_committed_head(Duration timeout);
   // These three read the local member too, and work on a learner.
   LogHead read_head();
   // Those of the range that are still stored.

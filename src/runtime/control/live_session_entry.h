@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "wire/call_quality.h"
+#include "control/call_history.h"
 
 namespace wovenline {
 
@@ -11,8 +11,14 @@ struct LiveSessionEntry {
   MeshTime end_time;
   RelayId relay = kNoRelay;
   CallQuality quality;
+  uint32_t dropped_session_count = 0;
+  // If set, the entry has no session, and end_time is when the checkpoint was taken.
+  std::optional<HistoryCheckpoint> checkpoint;
 
-  auto tie_fields() { return std::tuple(field<1>(end_time), field<2>(relay), field<3>(quality)); }
+  auto tie_fields() {
+    return std::tuple(field<1>(end_time), field<2>(relay), field<3>(quality), field<4>(dropped_session_count),
+                      field<5>(checkpoint));
+  }
 };
 
 std::string encode_session_entry(const LiveSessionEntry& entry);

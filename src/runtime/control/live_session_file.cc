@@ -14,12 +14,19 @@ namespace {
 constexpr size_t kMaxFileSize = size_t{4} << 30;
 constexpr size_t kMinSizeLimit = 1 << 20;
 
-std::string encode_sessions(const std::vector<ReportedSession>& sessions) {
+std::string encode_sessions(const std::vector<ReportedSession>& sessions,
+                            const std::optional<HistoryCheckpoint>& checkpoint) {
   const Instant now = read_monotonic_clock();
   const MeshTime wall_time = read_wall_clock();
   std::string contents;
   for (const ReportedSession& session : sessions) {
-    contents += encode_session_entry({wall_time + (session.end_time - now), session.relay, session.quality});
+    contents += encode_session_entry(
+        {wall_time + (session.end_time - now), session.relay, session.quality, session.dropped_session_count});
+  }
+  if (checkpoint) {
+    contents += encode_session_entry({.end_time = wall_time + (checkpoint->time - now),
+                                      .quality = {.omits_session = true},
+                                      .checkpoint = checkpoint});
   }
   return contents;
 }
@@ -31,21 +38,23 @@ bool LiveSessionFile::needs_replacement() const {
          std::filesystem::file_size(path_) != expected_size_;
 }
 
-void LiveSessionFile::replace_sessions(const std::vector<ReportedSession>& sessions) {
-  const std::string contents = encode_sessions(sessions);
+void LiveSessionFile::replace_sessions(const std::vector<ReportedSession>& sessions,
+                                       const std::optional<HistoryCheckpoint>& checkpoint) {
+  const std::string contents = encode_sessions(sessions, checkpoint);
   write_file_atomically(path_, contents, {.is_durable = true});
   expected_size_ = contents.size();
   size_limit_ = std::max(2 * contents.size(), kMinSizeLimit);
 }
 
-void LiveSessionFile::append_sessions(const std::vector<ReportedSession>& sessions) {
-  const std::string contents = encode_sessions(sessions);
+void LiveSessionFile::append_sessions(const std::vector<ReportedSession>& sessions,
+                                      const std::optional<HistoryCheckpoint>& checkpoint) {
+  const std::string contents = encode_sessions(sessions, checkpoint);
   expected_size_ += contents.size();
   std::ofstream file(path_, std::ios::app);
   if (!(file << contents).flush()) throw std::runtime_error("cannot append to " + path_.string());
 }
 
-std::vector<ReportedSession> LiveSessionFile::load_sessions() const {
+std::vector<ReportedSession> LiveSessionFile::load_sessions(std::optional<HistoryCheckpoint>* checkpoint) const {
   if (!std::filesystem::exists(path_)) return {};
   const std::string contents = read_file(path_, kMaxFileSize);
   const Instant now = read_monotonic_clock();
@@ -58,7 +67,13 @@ std::vector<ReportedSession> LiveSessionFile::load_sessions() const {
                   {{"path", path_.string()}, {"entry", sessions.size()}});
       break;
     }
-    sessions.push_back({entry->relay, std::min(now, now + (entry->end_time - wall_time)), std::move(entry->quality)});
+    const Instant time = std::min(now, now + (entry->end_time - wall_time));
+    if (!entry->checkpoint) {
+      sessions.push_back({entry->relay, time, std::move(entry->quality), entry->dropped_session_count});
+    } else if (checkpoint != nullptr) {
+      entry->checkpoint->shift_times(time);
+      *checkpoint = std::move(entry->checkpoint);
+    }
   }
   return sessions;
 }

@@ -13,11 +13,15 @@ class LiveSessionFile {
   explicit LiveSessionFile(std::filesystem::path path) : path_(std::move(path)) {}
 
   // Those before the first damaged entry. The file may be absent.
-  std::vector<ReportedSession> load_sessions() const;
+  // checkpoint receives the last one among these entries.
+  std::vector<ReportedSession> load_sessions(std::optional<HistoryCheckpoint>* checkpoint = nullptr) const;
   // Whether the file has doubled since replace_sessions, or is not as this object left it.
   bool needs_replacement() const;
-  void replace_sessions(const std::vector<ReportedSession>& sessions);
-  void append_sessions(const std::vector<ReportedSession>& sessions);
+  // checkpoint follows the sessions, so a file that is cut short has none that claims a missing session.
+  void replace_sessions(const std::vector<ReportedSession>& sessions,
+                        const std::optional<HistoryCheckpoint>& checkpoint = {});
+  void append_sessions(const std::vector<ReportedSession>& sessions,
+                       const std::optional<HistoryCheckpoint>& checkpoint = {});
 
  private:
   std::filesystem::path path_;

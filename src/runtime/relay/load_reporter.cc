@@ -38,14 +38,15 @@ LoadReporter::~LoadReporter() {
   is_stopping_ = true;
 }
 
-void LoadReporter::send_report() {
-  LoadReport report = relay_.build_load_report();
+void LoadReporter::send_report(bool is_exiting) {
+  const Instant now = read_monotonic_clock();
+  LoadReport report = relay_.build_load_report(now);
   report.generation = generation_;
   report.call_descriptions = take_descriptions();
   const std::scoped_lock lock(mutex_);
   inventory_.reached_limits = limit_monitor_.poll_limits(read_monotonic_clock());
   report.inventory = inventory_;
-  log_.add_report(read_monotonic_clock(), std::move(report));
+  log_.add_report(now, std::move(report), is_exiting);
   if (log_.get_lost_record_count() > 2 * logged_loss_count_) {
     logged_loss_count_ = log_.get_lost_record_count();
     log_warning("session records were lost, because no control node accepted them", {{"count", logged_loss_count_}});
@@ -83,7 +84,7 @@ std::vector<CallDescription> LoadReporter::take_descriptions() {
 void LoadReporter::send_last_reports(Duration timeout) {
   const Instant deadline = read_monotonic_clock() + timeout;
   for (;;) {
-    send_report();
+    send_report(true);
     std::unique_lock lock(mutex_);
     has_reply_.wait_for(lock, kLastReportInterval, [this] {
       return !log_.has_pending_records() && std::ranges::none_of(nodes_, &Node::has_pending_request);
@@ -123,7 +124,7 @@ void LoadReporter::handle_result(size_t node_index, const HttpResult& result) {
   node.has_pending_request = false;
   const ReportResult success = result.has_status(200) ? ReportResult::kAcceptedByLeader : ReportResult::kAccepted;
   const bool had_leader = log_.reaches_leader();
-  log_.record_result(node_index, error.empty() ? success : ReportResult::kFailed);
+  log_.record_result(read_monotonic_clock(), node_index, error.empty() ? success : ReportResult::kFailed);
   if (had_leader && !log_.reaches_leader()) relay_.mark_revocations_stale();
   if (error.empty() && !is_stopping_ && log_.has_backlog(node_index)) post_report(node_index);
   has_reply_.notify_all();

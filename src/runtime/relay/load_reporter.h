@@ -25,8 +25,8 @@ class LoadReporter {
   LoadReporter(const RelayProcessConfig& config, Relay& relay, IdentityFile* identity_file);
   ~LoadReporter();
 
-  // A node that has not yet answered the previous report gets this one after that.
-  void send_report();
+  // A node that has not yet answered the previous report gets this one after that. See ReportLog for is_exiting.
+  void send_report(bool is_exiting = false);
   // Reports until every node has every session record, for about timeout at most, and at least once.
   void send_last_reports(Duration timeout);
   void set_keys(const MeshKeys& keys);

@@ -1,0 +1,17 @@
+# K709: a healthy caller stayed `degraded` in the event stream
+
+Found by model-run tests of a recorded mesh and of TURN. A paused relay reported old heartbeats as the newest events. A participant that closed
+the call while degraded, and opened it again after 10 s, got no further event.
+
+**Cause.** A status change had the time of its load report. A new session assumed that the stream had its participant as healthy, unless its first heartbeat showed a predecessor.
+
+**Fix.** A change has the time at which the caller sent the heartbeat. A close ends a reported degradation. A session reports its status whenever it learns
+that it continues a call, if its instance has had a session before, or if the participant's last session on this relay timed out while degraded.
+
+Ending a degradation at a timeout was rejected, because it would call a vanished participant healthy. Reporting the status of every new session would add two events to each call.
+
+**Cost.** One more event for a degraded close, and up to 32,768 remembered participants on each worker.
+
+**Left.** If both applications die while one is degraded, and both open the call again on other relays, nobody knows of the old status.
+
+**Tests.** `StatusChangeTest.*`.
