@@ -9,6 +9,7 @@
 #include "runtime/control/supervisor/operator_commands.h"
 #include "runtime/control/supervisor/peer_client.h"
 #include "runtime/operator/certificates.h"
+#include "runtime/support/signal_receiver.h"
 
 namespace wovenline {
 namespace {
@@ -43,6 +44,8 @@ void register_control_command(Command root) {
   control.add_flag("--check", arguments->check_only,
                    "Validate the configuration and the files that it names, then exit");
   control.set_action([arguments] {
+    // A reload during the start must wait for the node, not end it.
+    const SignalReceiver blocks_reloads{SIGHUP};
     const ControlConfig config = arguments->load_config();
     if (!arguments->check_only) {
       run_control_process(arguments->config_file);

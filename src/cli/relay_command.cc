@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "runtime/relay/relay_process.h"
+#include "runtime/support/signal_receiver.h"
 
 namespace wovenline {
 
@@ -16,6 +17,8 @@ void register_relay_command(Command root) {
   command.add_required_option("--config", arguments->config_file, "The relay's TOML configuration");
   command.add_flag("--check", arguments->check_only, "Validate the configuration and the files it names, then exit");
   command.set_action([arguments] {
+    // A reload during the start must wait for the relay, not end it.
+    const SignalReceiver blocks_reloads{SIGHUP};
     RelayProcessConfig config = load_relay_config(arguments->config_file);
     if (arguments->check_only) {
       const HttpClient loads_tls_files(config.control_client);

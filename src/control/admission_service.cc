@@ -243,7 +243,7 @@ class AdmissionService::Implementation {
         return make_error_reply(CallOutcome::kInvalid, "invalid_request",
                                 "participants[" + std::to_string(index) + "].max_access_asymmetry_ms cannot change");
       }
-      if (change.turn_audio_types && *change.turn_audio_types != participant->turn_audio_types) {
+      if (change.changes_transport(*participant)) {
         return make_error_reply(
             CallOutcome::kInvalid, "invalid_request",
             "participants[" + std::to_string(index) + "].transport and audio_payload_types cannot change");
@@ -343,6 +343,20 @@ class AdmissionService::Implementation {
     if (is_newest) activity.vacancy_time = close_time;
   }
 
+  void match_hang_ups(Instant now, const LoadReport& report) {
+    for (const CallQuality& quality : report.ended_calls) {
+      if (quality.session.end != SessionEnd::kClosed) continue;
+      if (const CallEntry* entry = ledger.get_calls().find_by_id(quality.call_id)) {
+        record_close(now, *entry, get_event_time(report.contact.id, quality.session.age_ms));
+        entry->activity.hang_up = RecentHangUp(quality.participant);
+      }
+    }
+    for (const CallerStatusChange& change : report.status_changes) {
+      if (const CallEntry* entry = ledger.get_calls().find_by_id(change.call_id))
+        entry->activity.hang_up.record_status_change(now, change);
+    }
+  }
+
   // A call that the ledger lacks is revoked only after a confirmation: a deposed leader lacks the newest calls.
   void match_active_calls(Instant now, const LoadReport& report) {
     const RelayId relay = report.contact.id;
@@ -351,7 +365,8 @@ class AdmissionService::Implementation {
       prefetch_later_calls(ledger.get_calls(), calls);
       const ActiveCall& call = calls.front();
       const CallEntry* entry = ledger.get_calls().find_by_id(call.call_id);
-      if (entry == nullptr) {
+      const bool restores_call = entry == nullptr;
+      if (restores_call) {
         const CallEntry* released = ledger.get_released_calls().find_by_id(call.call_id);
         if (released == nullptr) corrections.revoked_calls.push_back(call.call_id);
         if (released == nullptr || write_error || is_overloaded()) continue;
@@ -361,17 +376,17 @@ class AdmissionService::Implementation {
       CallActivity& activity = refresh_activity(now, *entry);
       activity.vacancy_time = kDistantPast;
       if (activity.last_relays[0] != relay) activity.last_relays = {relay, activity.last_relays[0]};
-      if (call.revision < entry->revision) {
+      const bool has_missed_hang_up = activity.hang_up.was_missed(now);
+      activity.hang_up.count_listing(restores_call);
+      if (has_missed_hang_up && !write_error) {
+        release_call(*entry);
+      } else if (call.revision < entry->revision) {
         corrections.rate_updates.push_back(make_rate_update(entry->get_record()));
       } else if (call.revision > 0) {
         supersede_lost_revision(*entry, call);
       }
     }
-    for (const CallQuality& quality : report.ended_calls) {
-      if (quality.session.end != SessionEnd::kClosed) continue;
-      if (const CallEntry* entry = ledger.get_calls().find_by_id(quality.call_id))
-        record_close(now, *entry, get_event_time(relay, quality.session.age_ms));
-    }
+    match_hang_ups(now, report);
     if ((corrections.revoked_calls.empty() && corrections.rate_updates.empty()) || is_overloaded()) return;
     run_when_confirmed([this, relay, corrections = std::move(corrections)] {
       for (CallId call_id : corrections.revoked_calls) outbox.add_revocation(relay, call_id);

@@ -37,7 +37,14 @@ struct RateChange {
   // If given, these three must equal the participant's, so that a backend can reuse the body of its PUT.
   std::optional<std::string> region;
   AsymmetryBound max_access_asymmetry;
+  // An empty set stands for TURN with any types.
   std::optional<std::optional<PayloadTypeSet>> turn_audio_types;
+
+  bool changes_transport(const Participant& participant) const {
+    if (!turn_audio_types) return false;
+    return *turn_audio_types == PayloadTypeSet() ? !participant.turn_audio_types
+                                                 : *turn_audio_types != participant.turn_audio_types;
+  }
 
   void apply_to(Participant& participant) const {
     LayerRates& rates_kbit_s = participant.rates_kbit_s;

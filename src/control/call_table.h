@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/call_record.h"
+#include "control/recent_hang_up.h"
 
 namespace wovenline {
 
@@ -20,6 +21,7 @@ struct CallActivity {
   // When this leader admitted the call, or a caller closed it. kDistantPast if a relay has listed it since.
   Instant vacancy_time = kDistantPast;
   std::array<RelayId, 2> last_relays{};
+  RecentHangUp hang_up;
 };
 
 // The CallEntry::min_admission_time of a call whose earlier sessions this node may have discarded.

@@ -37,6 +37,7 @@ InlineVector<AudioDemand, 3> list_audio_demands(const RegionMap& map, Reservatio
 LinkBudget::LinkBudget(const RegionMap& map, const Reservations& reservations, std::span<const AudioLimit> limits)
     : region_count_(map.get_regions().size()) {
   for (size_t from = 0; from < region_count_; ++from) {
+    has_live_relay_.push_back(!map.get_regions()[from].live_relays.empty());
     for (size_t to = 0; to < region_count_; ++to) {
       const MeshLink& link = map.get_link(from, to);
       // Callers of a region without live relays cross a link that no trunk measures.
@@ -126,7 +127,8 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
     }
     frontier.clear();
     for (size_t region = 0; region < region_count_; ++region) {
-      if (best[region].path.size() == hop_count && best[region].delay < best[to].delay) {
+      if (best[region].path.size() == hop_count && best[region].delay < best[to].delay &&
+          (limits.allows_drained_transit || has_live_relay_[region])) {
         frontier.emplace_back(region, best[region]);
       }
     }
@@ -136,7 +138,7 @@ LinkBudget::Path LinkBudget::find_path(RegionIndex from, RegionIndex to, double 
 
 std::optional<LinkBudget::PathLimits> LinkBudget::choose_path_limits(const AudioDemand& demand) const {
   if (links_[demand.from * region_count_ + demand.to].is_usable)
-    return PathLimits{kCutLinkDelays.front(), kMaxPathDelay};
+    return PathLimits{kCutLinkDelays.front(), kMaxPathDelay, false};
   // Regions that have only a longer path still load its links.
   for (const int scale : {1, 2}) {
     for (const Duration delay : kCutLinkDelays) {

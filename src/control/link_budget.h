@@ -53,6 +53,8 @@ class LinkBudget {
     // What each cut link counts as.
     Duration cut_link_delay;
     Duration max_delay;
+    // Routes cross a drained region only for lack of another path, not for lack of capacity.
+    bool allows_drained_transit = true;
   };
 
   // The path of least delay whose links all have min_headroom_kbit_s; empty if none fits the hop limit and limits.
@@ -65,6 +67,7 @@ class LinkBudget {
 
   size_t region_count_ = 0;
   std::vector<Link> links_;
+  std::vector<bool> has_live_relay_;
   // Per pair of regions, the lowest rate that did not fit, so that a flood of refusals costs no path search.
   std::vector<double> refused_kbit_s_;
 };

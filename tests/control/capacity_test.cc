@@ -269,6 +269,16 @@ TEST_F(LinkCapacityTest, DetoursAddTheirRoomAndTransitTakesIt) {
   EXPECT_THAT(offer_calls(10, "a", "x"), SizeIs(10));
 }
 
+TEST_F(LinkCapacityTest, DetourThroughADrainedRegionAddsNoCapacity) {
+  mesh_.add_region("x", 1);
+  mesh_.link_regions("a", "x", 20ms);
+  mesh_.link_regions("x", "b", 20ms);
+  mesh_.get_report(mesh_.get_relay_count()).draining = true;
+  report_bottleneck("a", "b", 12, 4);
+  start_leader();
+  EXPECT_THAT(offer_calls(400), SizeIs(97));
+}
+
 TEST_F(LinkCapacityTest, BottleneckIsRememberedBrieflyAfterTrunksForgetIt) {
   report_bottleneck("a", "b", 12, 4);
   start_leader();

@@ -79,6 +79,31 @@ TEST_F(RelayMembershipTest, LiveCallOfAnExpiredRelayIsRestoredByALaterLeader) {
   EXPECT_TRUE(has_call("one"));
 }
 
+TEST_F(RelayMembershipTest, RestoredCallEndsOnlyIfItsCallerHasMissedAHangUp) {
+  mesh_.set_running(2, false);
+  run_for(config_.get_relay_expiry_timeout() + 3s);
+  for (const bool is_reopened : {false, true}) {
+    const CallRecord record = execute_request(make_put("one")).record;
+    LoadReport& report = mesh_.get_report(1);
+    report.active_calls = {{record.call_id}};
+    run_for(10s);
+    report.ended_calls = {{record.call_id, 1}};
+    run_for(is_reopened ? 60s : 10s);
+    report.active_calls = {};
+    run_for(25s);
+    ASSERT_FALSE(has_call("one"));
+    report.active_calls = {{record.call_id}};
+    run_for(8s);
+    ASSERT_TRUE(has_call("one"));
+    report.status_changes = {{record.call_id, 0, StatusReason::kNoRelay}};
+    run_for(kLoadReportInterval);
+    report.status_changes = {};
+    run_for(14s);
+    EXPECT_EQ(has_call("one"), is_reopened);
+    EXPECT_EQ(revoked_calls_[1].contains(record.call_id), !is_reopened);
+  }
+}
+
 TEST_F(RelayMembershipTest, ReleasedCallThatTheBackendDeletesIsNotRestored) {
   const CallRecord record = release_call_of_partitioned_relay();
   execute_request({CallMethod::kDelete, "one"});

@@ -275,6 +275,9 @@ TEST_F(ApiTest, TurnParticipantGetsIceServersInPlaceOfATicket) {
   EXPECT_EQ(expect_status(200, "GET", "/v1/calls/one"), call);
   EXPECT_EQ(expect_status(200, "GET", "/v1/calls")["calls"][0]["participants"][0]["video_kbit_s"], json({800}));
   expect_status(200, "PATCH", "/v1/calls/one", body);
+  expect_status(200, "PATCH", "/v1/calls/one", make_body(R"("transport": "turn")"));
+  expect_status(400, "PATCH", "/v1/calls/one", R"({"participants": [{"id": "p2", "transport": "turn"}]})");
+  expect_status(400, "PATCH", "/v1/calls/one", make_body(R"("transport": "turn", "audio_payload_types": [97])"));
   expect_status(400, "PATCH", "/v1/calls/one", make_body(R"("transport": "sdk")"));
   expect_status(400, "PATCH", "/v1/calls/one", R"({"participants": [{"id": "p1", "video_kbit_s": [40000, 40000]}]})");
   expect_status(409, "PUT", "/v1/calls/one", make_body(R"("transport": "turn")"));

@@ -94,6 +94,26 @@ TEST_F(ConnectivityTest, NodeThatIsCutOffReportsRelaysAndCallsAsUnknown) {
     EXPECT_EQ(status.at(key), nullptr) << key;
 }
 
+TEST_F(ConnectivityTest, RequestThatAFollowerHasGivenUpIsNotExecutedAfterItsPartition) {
+  // Leaves the follower with an open connection to the leader.
+  ASSERT_TRUE(cluster_.send_request(follower_, "GET", "/v1/calls/first").has_status(200));
+  cluster_.partition_nodes({follower_}, 5s);
+  ASSERT_TRUE(cluster_.send_request(follower_, "PUT", "/v1/calls/late", make_call_body()).has_status(503));
+  cluster_.wait_until("the follower forwards requests again",
+                      [&] { return cluster_.send_request(follower_, "GET", "/v1/calls/first").has_status(200); });
+  for (int count = 0; count < 30; ++count, std::this_thread::sleep_for(100ms))
+    ASSERT_EQ(cluster_.send_until_decided("GET", "/v1/calls/late").status, 404);
+}
+
+TEST_F(ConnectivityTest, NodeThatRestartsWithoutAQuorumListsAllRegionsOrNone) {
+  for (size_t node = 0; node < 3; ++node) cluster_.kill_node(node);
+  cluster_.start_node(0);
+  HttpResult result;
+  cluster_.wait_until("a list",
+                      [&] { return (result = cluster_.send_request(0, "GET", "/v1/regions")).has_status(200); });
+  EXPECT_EQ(json::parse(result.response->body)["regions"], json({"a", "b"}));
+}
+
 TEST_F(ConnectivityTest, RestartedNodeNeverReportsZeroCallsAndThenFindsADeadRelay) {
   cluster_.kill_node(follower_);
   cluster_.modify_mesh([](SyntheticMesh& mesh) { mesh.set_running(2, false); });

@@ -1,6 +1,8 @@
 """`init`, `keys`, and the sample files. Nothing here starts a node."""
 
+import os
 import shutil
+import signal
 import stat
 import tomllib
 import unittest
@@ -35,6 +37,19 @@ class InitTest(ProcessTestCase):
         files = self.read_files()
         self.initialize_mesh(hosts)
         self.assertEqual(self.read_files(), files)
+
+    def test_a_reload_while_a_node_reads_its_configuration_does_not_end_it(self):
+        os.mkfifo(self.directory / "config.toml")
+        for role in ["relay", "control"]:
+            process = self.start_process(self.program, role, "--config", "config.toml")
+            with open(self.directory / "config.toml", "w"):
+                process.send_signal(signal.SIGHUP)
+            self.assertEqual(process.wait(30), 2, "it must live to refuse the empty file")
+
+    def test_a_change_of_the_control_nodes_asks_for_a_reload(self):
+        self.initialize_mesh()
+        output = self.initialize_mesh(HOSTS.replace("203.0.113.10", "203.0.113.99")).stdout
+        self.assertRegex(output, r"control-0/control.toml \(nodes\); install the directory and reload the node")
 
     def test_no_command_ignores_an_option(self):
         for arguments, expected_error in [

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 #include <netinet/tcp.h>
+#include <openssl/pem.h>
+#include <poll.h>
 
 #include <atomic>
 #include <future>
@@ -213,6 +215,28 @@ TlsFiles create_certificate(const TemporaryDirectory& directory, const std::stri
                         base + ".log"});
   EXPECT_EQ(openssl.wait_for_exit(20s), 0);
   return {base + ".pem", base + ".key"};
+}
+
+TEST(Http, ClientResetsTheConnectionOfARequestThatTimesOut) {
+  const FileDescriptor listener = open_tcp_listener(kLoopback);
+  const std::string url = "http://" + get_bound_address(listener.get()).to_string();
+  ASSERT_EQ(HttpClient(HttpClientConfig()).fetch_response(url, {}, 1s).error, "timeout");
+  const FileDescriptor connection(accept(listener.get(), nullptr, nullptr));
+  pollfd request{connection.get()};
+  ASSERT_EQ(poll(&request, 1, 5000), 1);
+  EXPECT_NE(request.revents & POLLERR, 0);
+}
+
+TEST(Http, TlsRefusesAKeyOfAnotherTypeThanTheCertificate) {
+  const TemporaryDirectory directory;
+  const TlsFiles files = create_certificate(directory, "server", "127.0.0.1");
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED448"),
+                                                                EVP_PKEY_free);
+  {
+    const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(files.key_file.c_str(), "w"), BIO_free);
+    ASSERT_EQ(PEM_write_bio_PrivateKey(file.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr), 1);
+  }
+  EXPECT_THROW(HttpServer({.address = kLoopback, .tls = files}, echo_request), InputError);
 }
 
 TEST(Http, TlsVerifiesAuthorityAddressAndClientCertificate) {

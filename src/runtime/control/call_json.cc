@@ -83,7 +83,7 @@ void parse_request_body(std::string_view body, CallRequest& request) {
                     "audio_payload_types"});
     RateChange rates = read_rates(element, field);
     rates.max_access_asymmetry = read_asymmetry(element, field);
-    rates.turn_audio_types = read_transport(element, field);
+    rates.turn_audio_types = read_transport(element, field, is_put);
     if (!is_put) {
       if (element.contains("region")) rates.region = read_text(element, field, "region");
       request.rate_changes.push_back(std::move(rates));

@@ -188,10 +188,19 @@ class ControlNode {
     if (!is_local) return forwarder_.route_request(std::move(request), std::move(respond));
     if (path == kCallRecordsPath) return call_records_.search_records(request, respond);
     if (path == kEventsPath) return event_api_.serve_reader(request, respond);
-    if (path == "/v1/regions")
-      return respond(make_json_response(describe_regions(replicator_.read_service(make_probe_list))));
+    if (path == "/v1/regions") return respond(make_regions_response());
     if (path == "/v1/status") return respond(make_json_response(status_pages_.describe_node()));
     (request.find_query_parameter("details") != "false" ? detailed_views_ : summary_views_).add_request(respond);
+  }
+
+  HttpResponse make_regions_response() const {
+    const bool has_ledger = replicator_.has_current_ledger();
+    const ProbeList list = replicator_.read_service(make_probe_list);
+    // A node that is cut off still has its directory, but one that has just started has heard only some relays.
+    const bool is_starting = read_monotonic_clock() - start_time_ <= kSilenceTimeout;
+    if (!has_ledger && (is_starting || list.regions.empty()))
+      return make_error_response(503, "no_relay", "this node has neither the ledger nor the reports of the relays yet");
+    return make_json_response(describe_regions(list));
   }
 
   void receive_load_report(const HttpRequest& request, const HttpResponder& respond) {
@@ -234,7 +243,7 @@ class ControlNode {
 
   void handle_peer_request(HttpRequest request, const HttpResponder& respond) {
     const std::string_view path = request.get_path();
-    if (path == kForwardPath) return forwarder_.receive_forwarded_requests(request.body, respond);
+    if (path == kForwardPath) return forwarder_.receive_forwarded_requests(request, respond);
     if (path == kEventQueryPath) return event_api_.serve_peer(request, respond);
     if (path == kSourceAddressPath) return respond({200, "text/plain", request.source_ip.to_string()});
     if (path == kExchangePath) {
@@ -256,6 +265,7 @@ class ControlNode {
   }
 
   LiveConfig config_;
+  const Instant start_time_ = read_monotonic_clock();
   DashboardCredentials dashboard_credentials_{config_.get_config()->name};
   WorkerPool workers_;
   // For listings and views of the mesh.

@@ -9,9 +9,15 @@ ProbeList make_probe_list(const AdmissionService& service, Instant now) {
   };
   const RelayRegistry& registry = service.get_relay_registry();
   std::map<std::string, Candidates> candidates_by_region;
-  for (const auto& [id, contact] : *service.get_ledger().get_directory()) {
+  // A node that has restarted without a quorum has no directory.
+  RelayDirectory relays_by_id = *service.get_ledger().get_directory();
+  for (const auto& [id, state] : registry.get_relays()) {
+    if (!state.is_silent(now)) relays_by_id[id] = state.report.contact;
+  }
+  for (const auto& [id, contact] : relays_by_id) {
+    if (is_placeholder(contact)) continue;
     const RelayState* state = registry.find_relay(id);
-    const bool is_ready = state != nullptr && registry.accepts_callers(now, *state);
+    const bool is_ready = state != nullptr && service.accepts_callers(now, *state);
     Candidates& candidates = candidates_by_region[contact.region];
     (is_ready ? candidates.ready_relays : candidates.other_relays).push_back({contact.addresses});
   }

@@ -9,7 +9,7 @@ namespace wovenline {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-// The reply of a node that is not the leader and has executed nothing.
+// The reply of a node that has executed nothing, because it is not the leader or the deadline has passed.
 constexpr int kMisdirectedStatus = 421;
 // A request is sent at once after a pause; otherwise those of this interval travel together.
 constexpr Duration kGroupInterval = 1ms;
@@ -101,12 +101,20 @@ void RequestForwarder::route_request(HttpRequest request, HttpResponder respond)
   thread_.wake_thread();
 }
 
-void RequestForwarder::receive_forwarded_requests(const std::string& body, const HttpResponder& respond) {
+void RequestForwarder::receive_forwarded_requests(const HttpRequest& group, const HttpResponder& respond_to_sender) {
+  const HttpResponder respond = [process_id = process_id_, respond_to_sender](HttpResponse response) {
+    response.headers.emplace_back(kProcessTimeHeader, ProcessTime{process_id, read_monotonic_clock()}.to_string());
+    respond_to_sender(std::move(response));
+  };
+  // A sender that still waits sends the group again, with a deadline from this response.
+  if (const std::string_view deadline = get_header(group.headers, kProcessTimeHeader);
+      !deadline.empty() && ProcessTime{process_id_, read_monotonic_clock()}.is_past(ProcessTime::parse_text(deadline)))
+    return respond(make_error_response(kMisdirectedStatus, "timeout", "the deadline is unknown or has passed"));
   // The winner of an election queues requests, so that their travel overlaps with its claim.
   if (!replicator_.is_leader() &&
       (!replicator_.is_caught_up() || replicator_.get_expected_leader_name() != config_.get_config()->name))
     return respond(make_error_response(kMisdirectedStatus, "not_leader", "this node is not the leader"));
-  ByteReader reader(to_bytes(body));
+  ByteReader reader(to_bytes(group.body));
   if (reader.read<uint8_t>() != kFormatVersion) reader.invalidate();
   std::vector<HttpRequest> requests;
   while (reader.get_remaining_size() > 0) {
@@ -172,8 +180,11 @@ void RequestForwarder::send_group(const std::string& url) {
     for (const std::string* field : {&request.method, &request.target, &request.body}) append_field(message, *field);
   }
   const auto config = config_.get_config();
-  client_->send_request(url, make_peer_request(*config, std::string(kForwardPath), std::move(message)),
-                        get_forward_timeout(*config),
+  const Duration timeout = get_forward_timeout(*config);
+  HttpRequest request = make_peer_request(*config, std::string(kForwardPath), std::move(message));
+  request.headers.emplace_back(kProcessTimeHeader,
+                               leader_clock_.convert_time(read_monotonic_clock() + timeout).to_string());
+  client_->send_request(url, std::move(request), timeout,
                         [this, group_id](const HttpResult& result) { finish_group(group_id, result); });
 }
 
@@ -182,6 +193,10 @@ void RequestForwarder::finish_group(uint64_t group_id, const HttpResult& result)
   auto entry = sent_groups_.extract(group_id);
   if (!entry) return;
   RequestGroup& group = entry.mapped();
+  if (result.response) {
+    leader_clock_.record_response(read_monotonic_clock(),
+                                  ProcessTime::parse_text(get_header(result.response->headers, kProcessTimeHeader)));
+  }
   if (!result.may_have_been_sent || result.has_status(kMisdirectedStatus)) {
     waiting_.insert(waiting_.begin(), std::make_move_iterator(group.begin()), std::make_move_iterator(group.end()));
     next_send_time_ = read_monotonic_clock() + kRetryInterval;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "runtime/control/forward_deadline.h"
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/http/http_server.h"
 
@@ -21,7 +22,7 @@ class RequestForwarder {
 
   void route_request(HttpRequest request, HttpResponder respond);
   // Handles a request for kForwardPath.
-  void receive_forwarded_requests(const std::string& body, const HttpResponder& respond);
+  void receive_forwarded_requests(const HttpRequest& group, const HttpResponder& respond_to_sender);
 
  private:
   struct WaitingRequest {
@@ -38,6 +39,7 @@ class RequestForwarder {
   const LiveConfig& config_;
   const LedgerReplicator& replicator_;
   HttpHandler execute_request_;
+  const uint64_t process_id_ = SystemEntropy().draw_integer() | 1;
 
   std::mutex mutex_;
   std::deque<WaitingRequest> waiting_;
@@ -45,6 +47,7 @@ class RequestForwarder {
   uint64_t next_group_id_ = 0;
   // Where sent_groups_ went.
   std::string leader_name_;
+  RemoteClock leader_clock_;
   // When a leader was last known.
   Instant leader_time_ = kDistantPast;
   Instant next_send_time_ = kDistantPast;

@@ -32,7 +32,8 @@ json list_urls(const RelayContact& relay, std::string_view turn_tls_address) {
 
 }  // namespace
 
-std::optional<std::optional<PayloadTypeSet>> read_transport(const json& participant, std::string_view field) {
+std::optional<std::optional<PayloadTypeSet>> read_transport(const json& participant, std::string_view field,
+                                                            bool is_put) {
   const auto transport = participant.find("transport");
   const bool has_transport = transport != participant.end();
   if (has_transport && *transport != "sdk" && *transport != "turn")
@@ -42,6 +43,7 @@ std::optional<std::optional<PayloadTypeSet>> read_transport(const json& particip
       throw InputError(fmt::format(R"({}.audio_payload_types needs "transport": "turn")", field));
     return has_transport ? std::make_optional<std::optional<PayloadTypeSet>>() : std::nullopt;
   }
+  if (!is_put && !participant.contains("audio_payload_types")) return PayloadTypeSet();
   const json types = participant.value("audio_payload_types", json(kDefaultAudioTypes));
   const auto is_valid = [](const json& type) {
     return type.is_number_unsigned() && is_media_type(type.get<uint64_t>());

@@ -8,7 +8,8 @@
 namespace wovenline {
 
 // Returns RateChange::turn_audio_types. Throws InputError, naming field.
-std::optional<std::optional<PayloadTypeSet>> read_transport(const nlohmann::json& participant, std::string_view field);
+std::optional<std::optional<PayloadTypeSet>> read_transport(const nlohmann::json& participant, std::string_view field,
+                                                            bool is_put);
 
 // The iceServers of an RTCConfiguration, for the TURN participant of ticket. See ControlConfig::turn_tls_address.
 nlohmann::json describe_ice_servers(const CallRecord& record, const Ticket& ticket, const MeshKeys& keys,

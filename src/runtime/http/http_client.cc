@@ -96,6 +96,9 @@ class ClientConnection final : public HttpConnection {
     pool_.connector.connect_socket(pending_->deadline, [this, next = continue_with(&ClientConnection::start_tls)](
                                                            const ErrorCode& error, TcpSocket connected_socket) {
       socket = std::move(connected_socket);
+      // After an orderly close, the kernel would still deliver a request that has timed out, minutes later.
+      ErrorCode ignored_error;
+      socket.set_option(asio::socket_base::linger(true, 0), ignored_error);
       next(error);
     });
   }

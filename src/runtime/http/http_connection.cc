@@ -47,6 +47,10 @@ std::unique_ptr<asio::ssl::context> create_tls_context(const TlsFiles& files, Tl
     check_loaded("certificate", files.certificate_file);
     context->use_private_key(asio::buffer(read_file(files.key_file)), asio::ssl::context::pem, error);
     check_loaded("private key", files.key_file);
+    // OpenSSL has compared the key only with a certificate of its own type.
+    if (SSL_CTX_check_private_key(context->native_handle()) != 1)
+      throw InputError(fmt::format("cannot use the certificate {} with the key {}, which is of another type",
+                                   files.certificate_file.string(), files.key_file.string()));
   }
   if (!files.ca_file.empty()) {
     context->add_certificate_authority(asio::buffer(read_file(files.ca_file)), error);

@@ -180,8 +180,10 @@ class MeshInitializer {
       output_ << (exists ? "kept  " : "wrote ") << path.string() << '\n';
     } else {
       write_file_atomically(path.string() + ".previous", read_file(path));
+      // While a control node is being replaced, the restart of another one can end the quorum.
+      const bool needs_only_reload = changed_keys == std::vector<std::string>{"nodes"};
       output_ << "changed " << path.string() << " (" << absl::StrJoin(changed_keys, ", ")
-              << "); install the directory and restart the node\n";
+              << "); install the directory and " << (needs_only_reload ? "reload" : "restart") << " the node\n";
     }
     if (has_changed) write_toml_file(path, config);
     write_toml_file(record_path, generated);

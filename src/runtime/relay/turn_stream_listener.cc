@@ -11,6 +11,7 @@
 #include "common/token_bucket.h"
 #include "net/clocks.h"
 #include "net/socket_calls.h"
+#include "runtime/http/http_connection.h"
 #include "runtime/operator/certificates.h"
 #include "turn/stream_output_queue.h"
 #include "wire/turn_framing.h"
@@ -47,20 +48,6 @@ const LimitCounter kStreamLimit("turn_streams", "TURN clients cannot connect ove
 // The SDK's streams may take three quarters of the file descriptors.
 size_t compute_stream_limit() { return std::min<size_t>(65'536, sysconf(_SC_OPEN_MAX) / 5); }
 
-std::shared_ptr<asio::ssl::context> load_tls_context(const TlsFiles& files) try {
-  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-  context->use_certificate_chain_file(files.certificate_file);
-  context->use_private_key_file(files.key_file, asio::ssl::context::pem);
-  // OpenSSL keeps a key of another type beside the certificate, and every handshake then fails.
-  if (SSL_CTX_check_private_key(context->native_handle()) != 1)
-    throw boost::system::system_error(static_cast<int>(ERR_get_error()), asio::error::get_ssl_category());
-  return context;
-} catch (const boost::system::system_error& error) {
-  throw InputError(fmt::format("cannot load the certificate {} with the key {}: {}", files.certificate_file.string(),
-                               files.key_file.string(), error.what()));
-}
-
 SocketAddress to_socket_address(const tcp::endpoint& endpoint) {
   KernelAddress address{};
   std::memcpy(&address, endpoint.data(), endpoint.size());
@@ -94,7 +81,8 @@ using StreamPointer = std::shared_ptr<TurnStream>;
 }  // namespace
 
 TurnCertificate load_turn_certificate(const TlsFiles& files) {
-  return {load_tls_context(files), read_expiry_time_s(files.certificate_file, {})};
+  return {create_tls_context({files.certificate_file, files.key_file}, TlsRole::kServer),
+          read_expiry_time_s(files.certificate_file, {})};
 }
 
 class TurnStreamListener::Implementation {

@@ -1,0 +1,16 @@
+# K800: requests that a follower had answered with 503 undid later changes
+
+**Found by** a model-run test of the operator's tools. A follower was cut off for 20 s. When the partition ended, the leader executed a drain, a `PATCH` and a `PUT` that had failed over 10 s before.
+They undid an acknowledged `undrain`, `PATCH` and `DELETE` (3 of 3 runs).
+
+**Cause.** At its timeout the follower closed the connection in the orderly way, so its kernel went on retransmitting the request. A forwarded request had no deadline.
+
+**Fix.** Every HTTP client connection closes with a reset, which discards what is unsent, also when its process dies. That does not cover a proxy or a stalled receiver, so a forwarded group also has a deadline
+on the leader's own monotonic clock. The follower derives it from the time in the leader's last response, which errs early. A group with no valid deadline gets 421 and the time, and a follower that still waits sends it again.
+Nodes of 0.3.0 send and check no deadline. Rejected: the follower's ledger sequence as the fence, because a follower with a slow disk could then forward nothing.
+
+**Tests.** `ConnectivityTest.RequestThatAFollowerHasGivenUpIsNotExecutedAfterItsPartition`, `Http.ClientResetsTheConnectionOfARequestThatTimesOut` and `ForwardDeadlineTest`.
+
+**Cost.** A follower's first group to a new leader takes one more round trip and 20 ms.
+
+**What remains.** A backend's own request can be delayed on its way to a node, and the API has no conditional writes. The manual tells backends to reset such connections.
