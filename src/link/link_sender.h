@@ -52,6 +52,14 @@ class LinkSender {
   uint8_t get_video_expiry_counter() const { return video_expiry_counter_; }
   LinkStatistics get_statistics() const;
   const NetworkPath& get_path() const { return builder_.get_path(); }
+  // What the link has learnt of its path, and how a new link on that path starts from it. update_policy must follow.
+  size_t get_path_mtu() const { return detector_.get_path_mtu().get_packet_size(); }
+  const LossEstimator& get_loss_estimator() const { return detector_.get_loss(); }
+  void inherit_path_mtu(Instant now, size_t packet_size) {
+    detector_.get_path_mtu().inherit_packet_size(now, packet_size);
+  }
+  void inherit_loss(const LossEstimator& loss) { detector_.get_loss().inherit_estimates(loss); }
+  void inherit_send_rates(const LinkSender& previous) { rates_.inherit_rates(previous.rates_); }
   LinkPolicy& get_policy() const { return *policy_; }
   // Passes the feedback and the offered bytes so far to the policy, and applies its decision. The policy's owner calls
   // it after changing an input that cannot wait for the next update.

@@ -27,6 +27,11 @@ class PathMtu {
   // Returns the size of the probe to send now.
   size_t take_probe_size(Instant now);
   void restart_search(Instant now);
+  // Continues from the packet_size that another link has found on the same path.
+  void inherit_packet_size(Instant now, size_t packet_size) {
+    packet_size_ = packet_size;
+    restart_search(now);
+  }
 
  private:
   void record_delivery_after_loss(Instant now, size_t size, double loss_fraction);

@@ -26,6 +26,11 @@ class SendRateMeter {
     return true;
   }
 
+  void inherit_rates(const SendRateMeter& previous) {
+    send_rate_ = previous.send_rate_;
+    audio_rate_ = previous.audio_rate_;
+  }
+
   // See LinkSummary.
   DataRate get_send_rate() const { return send_rate_; }
   DataRate get_audio_rate() const { return audio_rate_; }

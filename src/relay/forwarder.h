@@ -23,7 +23,7 @@ class Forwarder {
 
   // The packet has no route yet; its alternates are the receiver's relays. It crosses avoided_relay, which may be
   // kNoRelay, only as its egress or for lack of another route. The result has no route if none of them is reachable.
-  PathChoice route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay);
+  PathChoice route_from_caller(Packet& packet, bool is_from_standby, RelayId avoided_relay, Duration max_route_delay);
   void route_from_trunk(Packet& packet);
   // Sends the packet to its next relay or, at the end of its route, to its receiver. It may hand the packet to the
   // worker that owns that connection, which calls this method again.

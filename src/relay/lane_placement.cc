@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kRateSettlingTime = 2s;
 // Bounds the rate of one lane's moves, by both ends together.
 constexpr Duration kMinSessionAge = 5s;
-// A new session adds no parity until it has measured the loss. Below this, retransmission covers that time.
+// A session on another worker adds no parity until it has measured its rates. Below this, retransmission covers that.
 constexpr double kMaxMovableLossFraction = 0.03;
 
 }  // namespace
@@ -29,7 +29,8 @@ std::optional<LaneSession> LanePlacement::record_session(const LaneSession& sess
   return is_move ? std::optional(previous) : std::nullopt;
 }
 
-void LanePlacement::record_measurement(Instant now, uint8_t lane_index, const LinkMeasurement& measurement) {
+void LanePlacement::record_measurement(Instant now, uint8_t lane_index, const LinkMeasurement& measurement,
+                                       bool uses_worker_port) {
   const auto entry = open_lanes_.find(lane_index);
   if (entry == open_lanes_.end()) return;
   OpenLane& lane = entry->second;
@@ -39,7 +40,7 @@ void LanePlacement::record_measurement(Instant now, uint8_t lane_index, const Li
   lane.is_usable = measurement.usable;
   const bool is_congested = measurement.priority_limit < kNoPriorityLimit ||
                             (measurement.capacity && *measurement.capacity < measurement.send_rate * 2);
-  lane.is_movable = measurement.usable && !is_congested && age >= kMinSessionAge &&
+  lane.is_movable = measurement.usable && !is_congested && !uses_worker_port && age >= kMinSessionAge &&
                     measurement.loss_fraction < kMaxMovableLossFraction;
 }
 

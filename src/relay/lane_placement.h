@@ -19,7 +19,8 @@ class LanePlacement {
   // Returns the session that must be retired, if the lane now has two on different workers. That is the new one only
   // after simultaneous dials, by the rule that both ends apply.
   std::optional<LaneSession> record_session(const LaneSession& session);
-  void record_measurement(Instant now, uint8_t lane_index, const LinkMeasurement& measurement);
+  void record_measurement(Instant now, uint8_t lane_index, const LinkMeasurement& measurement,
+                          bool uses_worker_port = false);
   void record_close(uint8_t lane_index) { open_lanes_.erase(lane_index); }
   // Returns the worker that dialled before, which must stop if it is another.
   size_t record_dial(uint8_t lane_index, size_t worker_index);

@@ -62,6 +62,8 @@ void LaneSet::select_lanes(LaneMask stalled_lanes, uint8_t min_slot_count) {
   slot_count_ = std::max(slot_count_, std::min(min_slot_count, max_lane_count_));
   assign_slots(healthy_lanes, proven_lanes);
   sum_measurements();
+  // A stalled worker cannot withdraw its last report.
+  if ((make_mask(slots_) & stalled_lanes) != 0) measurement_.usable = false;
 
   needed_lanes_ = get_first_lanes(slot_count_);
   const bool needs_spare = measurement_.audio_rate > DataRate() || (!lanes_.empty() && healthy_lanes == 0);

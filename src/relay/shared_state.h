@@ -8,6 +8,7 @@
 #include "common/random.h"
 #include "relay/call_directory.h"
 #include "relay/lane_layout.h"
+#include "relay/lane_path_store.h"
 #include "relay/location_store.h"
 #include "relay/mailbox.h"
 #include "relay/published.h"
@@ -71,6 +72,7 @@ struct SharedState {
   StatusBoard board;
   IngressRates ingress_rates;
   SearchCache searches;
+  LanePathStore lane_paths;
   WorkerLoads loads;
   CallDirectory calls;
   LocationStore locations;

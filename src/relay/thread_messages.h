@@ -82,6 +82,8 @@ struct LaneMeasured {
   LinkMeasurement measurement;
   // When the newest datagram that is known to have arrived was sent.
   Instant delivery_time;
+  // The lane has left the listening port for one that only its worker has.
+  bool uses_worker_port = false;
 };
 struct SubmitLaneReport {
   static constexpr bool kIsRepeated = true;

@@ -10,6 +10,8 @@ namespace {
 // The interval between hellos grows by half each time. The cap bounds how long a healed link stays unused.
 constexpr Duration kFirstHelloInterval = 100ms;
 constexpr Duration kMaxHelloInterval = 1s;
+// Five hellos.
+constexpr Duration kCurrentPathTimeout = 1s;
 
 void keep_family(RelayContact& contact, bool is_ipv4) {
   const auto addresses = contact.addresses;
@@ -30,6 +32,11 @@ void TrunkTable::dial_lane(LaneKey key, const RelayContact& contact) {
     return;
   }
   dial.port_index = 0;
+  const std::optional<LanePathRecord> record = worker_.shared.lane_paths.find_record(key);
+  const bool keeps_path = record && record->is_current(worker_.now) &&
+                          std::ranges::count(contact.addresses, record->path.remote.ip, &SocketAddress::ip) > 0;
+  if (keeps_path) dial.current_path = record->path;
+  dial.current_path_timeout = keeps_path ? worker_.now + kCurrentPathTimeout : kDistantPast;
   dial.interval = kFirstHelloInterval;
   dial.next_hello_time = next_hello_time_ = worker_.now;
 }
@@ -49,6 +56,7 @@ void TrunkTable::send_probe(LaneKey key, const RelayContact& contact, uint8_t po
   dial_lane(key, contact);
   dials_[key].is_address_probe = true;
   dials_[key].port_index = port_index;
+  dials_[key].current_path_timeout = kDistantPast;
 }
 
 void TrunkTable::cancel_dial(LaneKey key) { dials_.erase(key); }
@@ -66,8 +74,9 @@ Instant TrunkTable::poll() {
 void TrunkTable::send_hello(LaneKey key, Dial& dial) {
   const RelayConfig& config = worker_.shared.config;
   const MeshKey& mesh_key = worker_.keys.get_active_key();
-  if (!dial.initiator || dial.key_id != mesh_key.id) {
+  if (!dial.initiator || dial.keys_time != worker_.keys_time || dial.key_id != mesh_key.id) {
     dial.key_id = mesh_key.id;
+    dial.keys_time = worker_.keys_time;
     const TrunkCredential credential{mesh_key.id, config.self.id, key.lane_index,
                                      worker_.shared.lanes.get_max_lane_count()};
     dial.initiator.emplace(
@@ -76,12 +85,16 @@ void TrunkTable::send_hello(LaneKey key, Dial& dial) {
             key.neighbour, dial.local_id, mesh_key.secret, encode_trunk_credential(credential)},
         worker_.shared.entropy);
   }
-  for (const SocketAddress& address : dial.contact.addresses) {
-    if ((address.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6) &&
-        worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kHello)) {
-      parts_.connections.queue_datagram({.remote = address, .port_index = dial.port_index},
-                                        dial.initiator->build_hello(worker_.now));
-    }
+  const auto queue_hello = [&](const NetworkPath& path) {
+    if ((path.remote.ip.is_ipv4() ? config.has_ipv4 : config.has_ipv6) &&
+        worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kHello))
+      parts_.connections.queue_datagram(path, dial.initiator->build_hello(worker_.now));
+  };
+  if (worker_.now < dial.current_path_timeout) {
+    queue_hello(dial.current_path);
+  } else {
+    for (const SocketAddress& address : dial.contact.addresses)
+      queue_hello({.remote = address, .port_index = dial.port_index});
   }
   dial.next_hello_time = dial.is_address_probe ? kNever : worker_.align_timeout(worker_.now + dial.interval);
   dial.interval = std::min(dial.interval * 3 / 2, kMaxHelloInterval);
@@ -150,9 +163,8 @@ bool TrunkTable::add_lane(TrunkConnection& connection) {
     return false;
   }
   lanes_[session.key.to_integer()] = &connection;
-  if (previous == nullptr) return true;
-  connection.inherit_address_history(*previous);
-  previous->close_connection(kControlMessageLifetime);
+  connection.inherit_path_state(previous);
+  if (previous != nullptr) previous->close_connection(kControlMessageLifetime);
   update_usability(session.key.neighbour);
   return true;
 }

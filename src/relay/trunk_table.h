@@ -56,12 +56,17 @@ class TrunkTable {
     RelayContact contact;
     ConnectionId local_id = 0;
     KeyId key_id = 0;
+    // WorkerContext::keys_time when initiator was built.
+    Instant keys_time;
     std::optional<HandshakeInitiator> initiator;
     Instant next_hello_time;
     Duration interval{};
     // See probe_other_addresses and probe_source_port.
     bool is_address_probe = false;
     uint8_t port_index = 0;
+    // The path of a session that works, which its successor keeps if a hello on it is answered by that time.
+    NetworkPath current_path;
+    Instant current_path_timeout = kDistantPast;
   };
 
   void send_probe(LaneKey key, const RelayContact& contact, uint8_t port_index);

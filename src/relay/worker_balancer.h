@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -34,7 +35,8 @@ class WorkerBalancer {
   // Called every kStatusInterval with all open lanes. Publishes the estimates in loads.
   void update_estimates(Instant now, std::span<const LaneLoad> lanes);
   // The move that most relieves the busiest worker that has one, if that worker is clearly above the mean.
-  std::optional<LaneMove> choose_move(std::span<const LaneLoad> lanes) const;
+  // The balancer takes it to be made.
+  std::optional<LaneMove> choose_move(std::span<const LaneLoad> lanes);
 
  private:
   struct Worker {
@@ -49,7 +51,25 @@ class WorkerBalancer {
     double smoothed_cost = 0;
   };
 
+  // The last move of a lane. Its effect shows the lane's true load, of which the cost is only an estimate.
+  struct PastMove {
+    Instant time;
+    size_t source_index = 0;
+    size_t target_index = 0;
+    // Of the source over the target, before the move.
+    double load_difference = 0;
+    // The least time until the lane's next move.
+    Duration backoff{};
+    // Empty until the loads have settled.
+    std::optional<double> load_per_cost;
+  };
+
+  void measure_moves(std::span<const LaneLoad> lanes);
+  // nullopt while the lane may not move.
+  std::optional<double> estimate_gain(const LaneLoad& lane, size_t target_index) const;
+
   WorkerLoads& loads_;
+  std::map<LaneKey, PastMove> past_moves_;
   std::vector<Worker> workers_;
   Instant update_time_;
   // On this host.

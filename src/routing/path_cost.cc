@@ -84,10 +84,12 @@ float compute_link_cost(const LinkEstimate& link, float slack_ms) {
          kMissCost * estimate_miss_probability(link, slack_ms);
 }
 
+float compute_provable_delay(float delay_ms, const AdvertHeader& source, const AdvertHeader& destination) {
+  return source.lacks_precise_clock || destination.lacks_precise_clock ? 2 * delay_ms : delay_ms;
+}
+
 float compute_lateness_cost(float delay_ms, const AdvertHeader& source, const AdvertHeader& destination) {
-  const float provable_delay_ms =
-      source.lacks_precise_clock || destination.lacks_precise_clock ? 2 * delay_ms : delay_ms;
-  return kLatenessFactor * std::max(0.0F, provable_delay_ms - kMeshBudgetMs);
+  return kLatenessFactor * std::max(0.0F, compute_provable_delay(delay_ms, source, destination) - kMeshBudgetMs);
 }
 
 float get_tie_break_cost(RelayId source, RelayId destination, const AdvertHeader& transit) {
@@ -101,6 +103,7 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
   const Directory& directory = topology.get_directory();
   PathMetrics metrics;
   float transit_cost = 0;
+  float draining_cost = 0;
   InlineVector<LinkEstimate, kMaxRouteLength> links;
   for (size_t hop = 0; hop + 1 < route.size(); ++hop) {
     const NodeIndex from = directory.find_node(route[hop]);
@@ -119,13 +122,16 @@ PathMetrics evaluate_path(const Topology& topology, const Route& route) {
                                                              directory.find_region(route.front()),
                                                              directory.find_region(route.back()));
     if (hop > 0) metrics.risk += get_tie_break_cost(route.front(), route.back(), topology.get_advert(from).header);
-    metrics.crosses_draining_relay |= hop > 0 && topology.get_advert(from).header.draining;
+    if (hop > 0 && topology.get_advert(from).header.draining) {
+      draining_cost = kDrainingCost;
+      metrics.crosses_draining_relay |= !topology.is_drained_by_policy(topology.get_advert(from));
+    }
     metrics.priority_limit = std::min(metrics.priority_limit, link->get_priority_limit());
   }
   metrics.usable = true;
   metrics.crosses_full_region_pair = topology.crosses_full_region_pair(route);
   metrics.region_pairs = list_region_pairs(directory, route);
-  metrics.cost = transit_cost + (metrics.crosses_draining_relay ? kDrainingCost : 0);
+  metrics.cost = transit_cost + draining_cost;
   if (!links.empty()) {
     metrics.cost +=
         compute_lateness_cost(metrics.delay_ms, topology.get_advert(directory.find_node(route.front())).header,

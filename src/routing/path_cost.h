@@ -51,6 +51,7 @@ float estimate_miss_probability(const LinkEstimate& link, float slack_ms);
 // Without risk.
 float compute_link_cost(const LinkEstimate& link, float slack_ms);
 // Without a precise clock at both ends of the path, delay_ms counts a second time, for the return.
+float compute_provable_delay(float delay_ms, const AdvertHeader& source, const AdvertHeader& destination);
 float compute_lateness_cost(float delay_ms, const AdvertHeader& source, const AdvertHeader& destination);
 // Weighted rendezvous hashing: of equal transit relays, each is cheapest for a share of the pairs of source and
 // destination that is proportional to its spare CPU. It counts as risk.
@@ -59,6 +60,7 @@ float get_tie_break_cost(RelayId source, RelayId destination, const AdvertHeader
 struct PathMetrics {
   // False if any link is advertised as unusable; the other fields then cover only the links before it.
   bool usable = false;
+  // One that will exit. A drain by policy is only a cost, so flows leave as far as other paths have room.
   bool crosses_draining_relay = false;
   bool crosses_full_region_pair = false;
   float delay_ms = 0;

@@ -35,8 +35,10 @@ class PathSelector {
   void set_neighbour_usable(Instant now, RelayId neighbour, bool usable);
 
   // Called for every packet that enters the mesh here for another relay, shed ones included. Returns null if egress
-  // is unreachable. The result is valid until the next call of any method.
-  const PathChoice* select_path(Instant now, RelayId egress, uint64_t flow_hash, Priority priority, size_t size);
+  // is unreachable. The result is valid until the next call of any method. A flow ignores the operator's policy while
+  // its path under that policy takes longer than max_delay.
+  const PathChoice* select_path(Instant now, RelayId egress, uint64_t flow_hash, Priority priority, size_t size,
+                                Duration max_delay = Duration::max());
 
   // The cheapest way on to destination for a packet that has crossed `crossed`, which ends with this relay. It repeats
   // no relay, stays within kMaxRouteLength and does not start with a hop to avoided_next_hop, which may be kNoRelay.
@@ -69,7 +71,10 @@ class PathSelector {
   // Cheap; kNever while no path is in use or silent.
   Instant get_next_timeout() const { return next_tick_time_; }
   // Searches then draw on budget, which outlives the selector.
-  void set_recovery_budget(RecoveryBudget& budget) { finder_.set_recovery_budget(budget); }
+  void set_recovery_budget(RecoveryBudget& budget) {
+    finder_.set_recovery_budget(budget);
+    policy_free_finder_.set_recovery_budget(budget);
+  }
   // For a relay with several workers. rates outlives the selector.
   void share_ingress_rates(IngressRates& rates, size_t worker_index) {
     ingress_rates_ = &rates;
@@ -84,10 +89,16 @@ class PathSelector {
   struct SentProbe {
     Route route;
     Instant send_time;
+    bool ignores_policy = false;
   };
 
-  Egress* find_egress(RelayId relay) const;
-  Egress* add_egress(Instant now, RelayId relay);
+  Egress* find_egress(RelayId relay, bool ignores_policy = false) const;
+  // Adds the egress or updates its metrics as needed. Returns null if relay is no live member.
+  Egress* activate_egress(Instant now, RelayId relay, bool ignores_policy);
+  Egress* add_egress(Instant now, RelayId relay, bool ignores_policy);
+  // Whether the flow's path to egress, which obeys the policy, takes longer than max_delay.
+  bool is_too_slow(Instant now, Egress& egress, uint64_t flow_hash, Duration max_delay) const;
+  PathFinder& get_finder(const Egress& egress);
   void remove_idle_egresses(Instant now);
   void probe_silent_routes(Instant now, std::vector<PathProbe>& probes);
   void invalidate_paths();
@@ -102,11 +113,15 @@ class PathSelector {
   IngressRates* ingress_rates_ = nullptr;
   size_t worker_index_ = 0;
   PathFinder finder_;
+  // For the flows that the policy would make late. get_finder gives it its topology.
+  PathFinder policy_free_finder_;
+  bool is_policy_free_topology_stale_ = true;
   const PathChoice withheld_choice_{.route = {self_}, .priority_limit = kAllAudioLimit};
   PathChoice copied_choice_;
   // Rises whenever the topology or the usability of a first hop changes.
   uint64_t generation_ = 1;
-  std::vector<Egress*> egress_by_id_;
+  // The second holds those that ignore the policy.
+  std::array<std::vector<Egress*>, 2> egress_by_id_;
   std::vector<std::unique_ptr<Egress>> egresses_;
   DetourCache detours_{finder_};
   BottleneckTable bottlenecks_;

@@ -1,6 +1,7 @@
 #include "routing/topology.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 #include "common/random.h"
@@ -11,6 +12,18 @@ namespace {
 // A caller's candidates outside its region span several regions, in case the nearest one fails too.
 constexpr size_t kCandidatesPerOtherRegion = 1;
 
+// Replaces the last ranks of chosen that do not match with the first others below rank_count that do, until as many
+// match as a caller attaches to. chosen is ascending, before and after.
+void require_ranks(std::vector<size_t>& chosen, size_t rank_count, const std::function<bool(size_t)>& matches) {
+  size_t match_count = std::ranges::count_if(chosen, matches);
+  for (size_t rank = 0; rank < rank_count && match_count < std::min(AttachmentList::kCapacity, chosen.size()); ++rank) {
+    if (!matches(rank) || std::ranges::count(chosen, rank) > 0) continue;
+    *std::find_if_not(chosen.rbegin(), chosen.rend(), matches) = rank;
+    ++match_count;
+  }
+  std::ranges::sort(chosen);
+}
+
 }  // namespace
 
 Topology::Topology(std::shared_ptr<const Directory> directory, AdvertTable adverts, NodeSet reachable,
@@ -20,6 +33,17 @@ Topology::Topology(std::shared_ptr<const Directory> directory, AdvertTable adver
       reachable_(std::move(reachable)),
       policy_(std::move(policy)) {
   if (policy_) policy_costs_ = PolicyCosts(*policy_, *directory_);
+}
+
+std::shared_ptr<const Topology> Topology::copy_without_policy() const {
+  AdvertTable adverts = adverts_;
+  for (std::shared_ptr<const Advert>& advert : adverts) {
+    if (!is_drained_by_policy(*advert)) continue;
+    auto undrained = std::make_shared<Advert>(*advert);
+    undrained->header.draining = false;
+    advert = std::move(undrained);
+  }
+  return std::make_shared<const Topology>(directory_, std::move(adverts), reachable_);
 }
 
 const RelayContact* Topology::find_contact(RelayId relay) const {
@@ -89,8 +113,8 @@ std::vector<float> Topology::measure_region_delays(const std::string& region) co
   return delays;
 }
 
-std::vector<RelayContact> Topology::list_attachment_candidates(const std::string& region, uint64_t hash,
-                                                               size_t count) const {
+std::vector<RelayContact> Topology::list_attachment_candidates(const std::string& region, uint64_t hash, size_t count,
+                                                               bool uses_ipv4) const {
   const std::vector<float> delays = measure_region_delays(region);
   std::vector<bool> is_region_reachable(delays.size());
   for (size_t node = 0; node < adverts_.size(); ++node) {
@@ -99,7 +123,7 @@ std::vector<RelayContact> Topology::list_attachment_candidates(const std::string
   std::vector<std::tuple<float, uint64_t, NodeIndex>> ranking;
   for (size_t node = 0; node < adverts_.size(); ++node) {
     const Advert& advert = *adverts_[node];
-    if (!advert.contact || (advert.header.draining && !(policy_ && policy_->drains_relay(*advert.contact)))) continue;
+    if (!advert.contact || (advert.header.draining && !is_drained_by_policy(advert))) continue;
     const DirectoryEntry& entry = directory_->nodes[node];
     // A caller may reach a region that no trunk reaches.
     if (!reachable_[node] && is_region_reachable[entry.region]) continue;
@@ -121,6 +145,8 @@ std::vector<RelayContact> Topology::list_attachment_candidates(const std::string
   skipped.resize(std::min(skipped.size(), count - chosen.size()));
   chosen.insert(chosen.end(), skipped.begin(), skipped.end());
   std::sort(chosen.begin(), chosen.end());
+  require_ranks(chosen, ranking.size(),
+                [&](size_t rank) { return adverts_[std::get<2>(ranking[rank])]->contact->has_family(uses_ipv4); });
 
   std::vector<RelayContact> contacts;
   contacts.reserve(chosen.size());

@@ -29,7 +29,9 @@ class Topology {
 
   // Up to count live relays that are not draining, for a caller in region to attach to: some of that region, then some
   // of the nearest other regions. hash spreads callers evenly over the choices. Those that the policy drains come last.
-  std::vector<RelayContact> list_attachment_candidates(const std::string& region, uint64_t hash, size_t count) const;
+  // Enough for a primary and its standbys have the caller's IP family, if that many exist.
+  std::vector<RelayContact> list_attachment_candidates(const std::string& region, uint64_t hash, size_t count,
+                                                       bool uses_ipv4 = true) const;
 
   // The count live relays with the highest rendezvous hash for key.
   std::vector<RelayId> list_rendezvous_relays(uint64_t key, size_t count) const;
@@ -51,6 +53,13 @@ class Topology {
   // Built on first use, so a relay without calls never pays for it.
   const RegionGraph& get_region_graph() const;
   const PolicyCosts& get_policy_costs() const { return policy_costs_; }
+  // Such a relay keeps running, unlike one that drains before its exit.
+  bool is_drained_by_policy(const Advert& advert) const {
+    return advert.header.draining && advert.contact && policy_ && policy_->drains_relay(*advert.contact);
+  }
+  bool has_policy_rules() const { return policy_ && !policy_->rules.empty(); }
+  // The same mesh without the policy's costs, and without the drains that only the policy causes.
+  std::shared_ptr<const Topology> copy_without_policy() const;
 
  private:
   std::vector<float> measure_region_delays(const std::string& region) const;

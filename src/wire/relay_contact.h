@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "common/address.h"
@@ -21,6 +22,10 @@ struct RelayContact {
   InlineVector<SocketAddress, 2> addresses;
 
   bool operator==(const RelayContact&) const = default;
+  bool has_family(bool is_ipv4) const {
+    return std::ranges::any_of(addresses,
+                               [=](const SocketAddress& address) { return address.ip.is_ipv4() == is_ipv4; });
+  }
   bool is_well_formed() const { return id != kNoRelay && name.size() <= kMaxNameSize && region.size() <= kMaxNameSize; }
   auto tie_fields() { return std::tuple(field<1>(id), field<2>(name), field<3>(region), field<4>(addresses)); }
 };

@@ -129,5 +129,35 @@ TEST_F(PlacementTest, TrunkAndCallStartBesideAStalledWorker) {
   }
 }
 
+// The lane is the whole imbalance, and takes two to six times the load that its cost suggests.
+TEST(WorkerBalancerTest, LaneSettlesUnderAConstantLoad) {
+  for (const double lane_load : {0.04, 0.12}) {
+    constexpr size_t kWorkerCount = 4;
+    Random random(1);
+    WorkerLoads loads(kWorkerCount);
+    WorkerBalancer balancer(loads, Instant{0s});
+    LaneLoad lane{.key = {2, 0}, .cost = 20'000};
+    Instant move_time{0s};
+    int move_count = 0;
+    for (Instant now{200ms}; now < Instant{5min}; now += 200ms) {
+      for (size_t index = 0; index < kWorkerCount; ++index) {
+        const double load = 0.3 + (index == lane.worker_index ? lane_load : 0);
+        loads.get_entry(index).caller_cost = 300'000;
+        loads.get_entry(index).busy_seconds += 0.2 * load * static_cast<double>(97 + random.draw_below(7)) / 100;
+        loads.get_entry(index).measured_seconds += 0.2;
+      }
+      lane.is_movable = now - move_time >= 5s;
+      balancer.update_estimates(now, {&lane, 1});
+      const std::optional<WorkerBalancer::LaneMove> move = balancer.choose_move({&lane, 1});
+      if (!move) continue;
+      lane.worker_index = move->worker_index;
+      move_time = now;
+      ++move_count;
+    }
+    EXPECT_GE(move_count, 1) << lane_load;
+    EXPECT_LE(move_count, 2) << lane_load;
+  }
+}
+
 }  // namespace
 }  // namespace wovenline

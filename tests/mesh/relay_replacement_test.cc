@@ -77,5 +77,41 @@ TEST_F(RelayReplacementTest, CallSurvivesAScaleInToRelaysThatItDoesNotKnow) {
   }
 }
 
+// Only the relays of dual_stack_ids have IPv6, and the callers have nothing else. Relay 1 crashes.
+double measure_audio_after_ipv6_crash(std::vector<RelayConfig> configs, const AttachmentList& dual_stack_ids,
+                                      const ClientConfig& client_config) {
+  const IpAddress ipv6{{0x20, 0x01, 0x0d, 0xb8}};
+  for (const RelayId id : dual_stack_ids) configs[id - 1].self.addresses = {{ipv6, id}};
+  MemoryMesh mesh(configs);
+  std::vector<MemoryMesh::Caller*> callers;
+  for (const ParticipantIndex participant : {0, 1}) {
+    Ticket ticket = mesh.issue_ticket(5, participant, {1, 2, 3}, {1, 2, 3});
+    ticket.region = "a";
+    MemoryMesh::Caller& caller = mesh.add_caller(ticket, client_config);
+    caller.address = {ipv6, static_cast<uint16_t>(1000 + participant)};
+    callers.push_back(&caller);
+  }
+  mesh.filter = [](const MemoryMesh::Datagram& datagram) {
+    return datagram.source.ip.is_ipv4() == datagram.destination.ip.is_ipv4();
+  };
+  mesh.run_for(10s);
+  mesh.pause_relay(1, 1h);
+  return mesh.measure_delivery(*callers[0], *callers[1], 5s)[0];
+}
+
+TEST(RelayFamilyTest, RelaysOfAFamilyThatTheNetworkLacksTakeNoDials) {
+  std::vector<RelayConfig> configs(4, {.self = {.region = "a"}});
+  configs.push_back({.self = {.region = "b"}});
+  EXPECT_GE(measure_audio_after_ipv6_crash(configs, {1, 5}, {.first_network = {.has_ipv4 = false}}), 0.9);
+}
+
+TEST(RelayFamilyTest, RelayListNamesStandbysOfTheCallersFamily) {
+  for (const RelayId standby_id : {9, 12, 16}) {
+    std::vector<RelayConfig> configs(8, {.self = {.region = "a"}});
+    configs.resize(16, {.self = {.region = "b"}});
+    EXPECT_GE(measure_audio_after_ipv6_crash(configs, {1, standby_id}, {}), 0.9) << standby_id;
+  }
+}
+
 }  // namespace
 }  // namespace wovenline

@@ -118,5 +118,114 @@ TEST_F(TrafficPolicyTest, DrainOfEverythingRemovesNoLastPath) {
   EXPECT_THAT(mesh_.measure_delivery(late_caller, late_peer, 5s), ElementsAre(1, 0, 0, 0));
 }
 
+// Relay 1 is in region a, relay 2 in b and relay 3 in c. Callers have the region of their ticket's first relay.
+class PolicyDeadlineTest : public testing::Test {
+ protected:
+  // trunk_delays are those of the pairs a and b, a and c, and b and c.
+  void set_delays(const std::array<Duration, 3>& trunk_delays) {
+    for (RelayId id = 1; id <= 3; ++id) nodes_[mesh_.get_address(id)] = {id, 0ms};
+    mesh_.filter = [=, this](MemoryMesh::Datagram& datagram) {
+      const auto [source, source_delay] = nodes_[datagram.source];
+      const auto [destination, destination_delay] = nodes_[datagram.destination];
+      datagram.arrival_time = mesh_.get_time() + source_delay + destination_delay +
+                              (source == destination ? 0ms : trunk_delays[source + destination - 3]);
+      return true;
+    };
+    mesh_.run_for(10s);
+  }
+
+  MemoryMesh::Caller& add_caller(CallId call_id, ParticipantIndex participant, const AttachmentList& relays,
+                                 const AttachmentList& peer_relays, Duration access_delay) {
+    Ticket ticket = mesh_.issue_ticket(call_id, participant, relays, peer_relays);
+    ticket.region = ticket.relays.front().region;
+    MemoryMesh::Caller& caller = mesh_.add_caller(ticket);
+    nodes_[caller.address] = {relays.front(), access_delay};
+    return caller;
+  }
+
+  void apply_rules(const std::vector<PolicyRule>& rules) {
+    for (RelayId id = 1; id <= 3; ++id) mesh_.get_relay(id).apply_control_update({.policy = TrafficPolicy{rules}});
+  }
+
+  std::vector<Route> list_routes() {
+    std::vector<Route> routes;
+    for (const RouteUsage& usage : mesh_.get_relay(1).build_load_report().routes) routes.push_back(usage.route);
+    return routes;
+  }
+
+  MemoryMesh mesh_{{{.self = {.region = "a"}}, {.self = {.region = "b"}}, {.self = {.region = "c"}}}};
+  // The relay of each address's region, and the delay of a caller's link.
+  std::map<SocketAddress, std::pair<RelayId, Duration>> nodes_;
+};
+
+TEST_F(PolicyDeadlineTest, OnlyTheCallThatHasTimeForTheDetourLeavesADrainedLink) {
+  set_delays({60ms, 120ms, 120ms});
+  const auto& slow_sender = add_caller(5, 0, {1}, {2}, 50ms);
+  const auto& slow_receiver = add_caller(5, 1, {2}, {1}, 50ms);
+  add_caller(6, 0, {1}, {2}, 5ms);
+  add_caller(6, 1, {2}, {1}, 5ms);
+  mesh_.run_for(5s);
+  apply_rules({drain_target(make_link("a", "b"))});
+  EXPECT_EQ(mesh_.measure_delivery(slow_sender, slow_receiver, 45s)[0], 1);
+  EXPECT_THAT(list_routes(), testing::UnorderedElementsAre(Route{1, 2}, Route{1, 3, 2}));
+}
+
+TEST_F(PolicyDeadlineTest, CallKeepsADrainedTransitRegionIfTheDirectLinkIsTooSlow) {
+  set_delays({300ms, 50ms, 50ms});
+  const auto& sender = add_caller(5, 0, {1}, {2}, 35ms);
+  const auto& receiver = add_caller(5, 1, {2}, {1}, 35ms);
+  mesh_.run_for(30s);
+  apply_rules({drain_target({PolicyScope::kRegion, "c"})});
+  EXPECT_EQ(mesh_.measure_delivery(sender, receiver, 20s)[0], 1);
+  EXPECT_THAT(list_routes(), ElementsAre(Route{1, 3, 2}));
+}
+
+// The parameter is the delay to the other regions in milliseconds.
+class DrainedRegionTest : public PolicyDeadlineTest, public testing::WithParamInterface<int> {};
+
+TEST_P(DrainedRegionTest, CallersLeaveOnlyAsFarAsTheDeadlineAllows) {
+  set_delays({GetParam() * 1ms, GetParam() * 1ms, 20ms});
+  const auto add_call = [this](CallId call_id) {
+    return std::pair(&add_caller(call_id, 0, {1, 2}, {1, 2}, 20ms), &add_caller(call_id, 1, {1, 2}, {1, 2}, 20ms));
+  };
+  const auto [first, second] = add_call(5);
+  mesh_.run_for(5s);
+  apply_rules({drain_target({PolicyScope::kRegion, "a"})});
+  const auto count_missing = [](const MemoryMesh::Caller* sender, const MemoryMesh::Caller* receiver) {
+    return receiver->deliveries[0].rbegin()->first + 1 - receiver->deliveries[0].begin()->first -
+           receiver->deliveries[0].size() +
+           (sender->offered_counts[0] - receiver->deliveries[0].rbegin()->first > 20 ? 1 : 0);
+  };
+  mesh_.run_for(5s);
+  const auto [late_first, late_second] = add_call(6);
+  mesh_.run_for(40s);
+  EXPECT_EQ(count_missing(first, second) + count_missing(second, first), 0);
+  EXPECT_EQ(count_missing(late_first, late_second) + count_missing(late_second, late_first), 0);
+  EXPECT_TRUE(GetParam() > 50 || mesh_.get_relay(1).get_status().primary_caller_count == 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Distances, DrainedRegionTest, testing::Values(30, 50, 75, 90, 120));
+
+TEST_F(PolicyDeadlineTest, AudioThatFitsNowhereElseKeepsADrainedTransitRegion) {
+  set_delays({20ms, 20ms, 20ms});
+  Instant idle_time;
+  // 500 kbit/s, half of the audio.
+  mesh_.filter = [&, delay_datagram = mesh_.filter](MemoryMesh::Datagram& datagram) {
+    // Callers reach only their own region, and so bypass no trunk.
+    if (nodes_[datagram.source].second > 0ms && nodes_[datagram.source].first != nodes_[datagram.destination].first)
+      return false;
+    return datagram.source == mesh_.get_address(1) && datagram.destination == mesh_.get_address(2)
+               ? mesh_.pass_bottleneck(datagram, 16us, idle_time)
+               : delay_datagram(datagram);
+  };
+  std::vector<std::pair<MemoryMesh::Caller*, MemoryMesh::Caller*>> calls;
+  for (CallId call_id = 1; call_id <= 16; ++call_id)
+    calls.emplace_back(&add_caller(call_id, 0, {1}, {2}, 5ms), &add_caller(call_id, 1, {2}, {1}, 5ms));
+  mesh_.run_for(15s);
+  apply_rules({drain_target({PolicyScope::kRegion, "c"})});
+  for (const auto& [sender, receiver] : calls) EXPECT_GE(mesh_.measure_delivery(*sender, *receiver, 2s)[0], 0.98);
+  EXPECT_THAT(list_routes(), testing::Contains(Route{1, 3, 2}));
+}
+
 }  // namespace
 }  // namespace wovenline

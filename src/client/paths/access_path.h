@@ -95,9 +95,12 @@ struct AccessPath {
   bool has_route = true;
   bool is_overloaded = false;
   bool invites_caller = false;
+  // cost.is_closing holds only because of a drain without a deadline.
+  bool is_drain_optional = false;
   uint8_t region_loss_percent = 0;
 
   bool is_valid() const { return validator.is_valid(); }
+  bool must_be_left() const { return cost.is_closing && !is_drain_optional; }
   bool has_link() const { return receive_time != kDistantPast; }
   // A suspect relay that is still heard is more likely behind a queue.
   bool is_down(Instant now) const { return !is_valid() && (is_black_hole || now - receive_time > kMaxJitter); }

@@ -25,6 +25,8 @@ struct CallConditions {
   bool is_degraded = false;
   // Both callers are assigned to one relay.
   bool is_local = false;
+  // When both callers leave their relays by choice, this one goes second, so that its trial includes the peer's move.
+  bool moves_after_peer = false;
   // The selected network has little room beside the audio.
   bool is_narrow = false;
   // It has proven to have much room. Neither holds before it has been measured.

@@ -14,6 +14,10 @@ constexpr Duration kMaxSurvivalTime = 16s;
 constexpr Duration kFallbackTime = 4s;
 // Covers a relay list and a dial, or one trial. Twice this is half of a relay's default drain timeout.
 constexpr Duration kNearRelayWaitTime = 2500ms;
+// A dial, a receipt and a trial over a long link.
+constexpr Duration kPeerMoveTime = 4s;
+// A trial measures one direction, and the move changes the other too.
+constexpr Duration kMaxOptionalMoveDelay = kMaxSafeDelay - 30ms;
 // The delays of two pairs over one physical path differ by less.
 constexpr Duration kDelayTolerance = 20ms;
 
@@ -91,7 +95,7 @@ bool CandidatePairTable::can_escape_full_link() const {
 bool CandidatePairTable::is_urgent(const Candidate& candidate) const {
   const AccessPath& path = *candidate.path;
   const AccessPath& current = *selected_.path;
-  if (current.cost.is_closing) return true;
+  if (current.must_be_left()) return true;
   if (!is_link_impaired()) return false;
   if (is_prefix(path, current) && candidate.is_valid() && !conditions_.is_mesh_congested) return true;
   // A full link to a remote relay passes some audio, which ends the interruption but not the loss.
@@ -107,6 +111,11 @@ bool CandidatePairTable::is_path_in_use(PathId id) const {
 bool CandidatePairTable::may_succeed_closing_path(const Candidate& candidate) const {
   // The peer detaches from a relay soon after it has withdrawn it.
   if (!egresses_.contains(candidate.route->egress)) return false;
+  if (selected_.path->is_drain_optional && candidate.path->region != selected_.path->region) {
+    // The link to another region would load a full trunk outside its controller.
+    if (evades_shedding(candidate) && !evades_shedding(selected_)) return false;
+    if (conditions_.moves_after_peer && now_ - closing_start_time_ < kPeerMoveTime) return false;
+  }
   if (!evades_shedding(candidate) || evades_shedding(selected_)) return true;
   const bool has_near_relay = std::ranges::any_of(paths_, [](const AccessPath* path) {
     return path->is_valid() && path->has_route && !path->is_remote && !path->cost.is_closing;
@@ -183,7 +192,7 @@ void CandidatePairTable::continue_trial() {
   // Without receipts, a link that closes or is impaired is left on the evidence of the links alone. A new
   // selection has had no time for its first receipt.
   const bool trusts_links =
-      motive == Motive::kLink || (current.cost.is_closing && now_ - selection_time_ >= kObservationTime);
+      motive == Motive::kLink || (current.must_be_left() && now_ - selection_time_ >= kObservationTime);
   // A trunk that has room for original audio alone passes no probe, and a relay of the same region shares that trunk.
   const bool trusts_sibling =
       current.cost.is_closing && conditions_.is_mesh_congested && path.region == current.region && path.has_route &&
@@ -227,7 +236,7 @@ void CandidatePairTable::continue_trial() {
       // Only a trunk or a remote link may prove too narrow for the video.
       const bool is_proven =
           path.relay == candidate->route->egress && !path.is_remote && path.carrier == current.carrier;
-      if (motive == Motive::kCost && !current.cost.is_closing && !is_proven)
+      if (motive == Motive::kCost && !current.must_be_left() && !is_proven)
         set_fallback(former, current.cost.is_metered ? kDeliveryDeadline : kFallbackTime);
     }
   }
@@ -254,7 +263,11 @@ bool CandidatePairTable::is_improvement(const Candidate& candidate, Motive motiv
       return has_room(path, conditions_.is_route_narrow) &&
              (conditions_.is_route_narrow || delay + kDelayTolerance < current_delay);
     case Motive::kCost:
-      return current.cost.is_closing ||
+      if (current.is_drain_optional &&
+          delay + path.get_repair_time() >
+              std::max(kMaxOptionalMoveDelay, current_delay + current.get_repair_time() + kDelayTolerance))
+        return false;
+      return current.must_be_left() ||
              (path.get_loss_fraction() < current.get_loss_fraction() + kHighLossFraction &&
               (!path.is_remote || path.queue_delay < current.queue_delay + kDelayTolerance) &&
               path.get_round_trip_time() <= std::max(kMaxLinkDelay, current.get_round_trip_time() + kDelayTolerance));

@@ -174,7 +174,10 @@ void PathDialler::add_standbys(LocalNetwork& network) {
     std::ranges::sort(unattached, {}, [&](const RelayRow* relay) {
       const bool shares_region = has_path(
           [&](const AccessPath& path) { return path.cost.is_outside_home && path.region == relay->contact.region; });
-      return std::tuple(!demand_.peer_relays.contains(relay->contact.id), shares_region,
+      // A network may have an address of the other IP family, and no route for it.
+      const bool lacks_family = demand_.selected != nullptr && demand_.selected->get_path().has_link() &&
+                                !relay->contact.has_family(demand_.selected->get_path().carrier.is_ipv4);
+      return std::tuple(lacks_family, !demand_.peer_relays.contains(relay->contact.id), shares_region,
                         relay->validator.get_retry_time(), is_stale(*relay), relay);
     });
     for (const RelayRow* relay : unattached) {
@@ -188,6 +191,9 @@ void PathDialler::add_standbys(LocalNetwork& network) {
 }
 
 bool PathDialler::require_relay(const RelayRow& relay, LocalNetwork& network) {
+  const auto is_reachable = [&](const SocketAddress& address) {
+    return address.ip.is_ipv4() ? network.config.has_ipv4 : network.config.has_ipv6;
+  };
   const auto is_relay_path = [&](const AccessPath& path) {
     return path.relay == relay.contact.id && path.carrier.network_id == network.id;
   };
@@ -201,19 +207,21 @@ bool PathDialler::require_relay(const RelayRow& relay, LocalNetwork& network) {
     const bool has_carrier = shares_network ? path.carrier == selected->carrier : !path.cost.uses_tls;
     if (!is_relay_path(path) || !path.is_valid() || !has_carrier) continue;
     // A draining relay waits for its standbys to leave.
-    if (!path.cost.is_closing || demand_.is_recovering) connection->needed_time = context_.now;
+    const bool may_be_needed = demand_.is_recovering || (path.is_drain_optional && !is_selected_usable());
+    if (!path.cost.is_closing || may_be_needed) connection->needed_time = context_.now;
     if (path.cost.is_closing || !is_selected || (!needs_tls && !demand_.needs_alternatives)) return true;
   }
   if (!is_selected && demand_.expects_stalls && !has_path(std::mem_fn(&AccessPath::is_valid)) && !demand_.is_searching)
     return has_path(is_relay_path);
-  if (!has_path(is_relay_path) && (context_.now < relay.validator.get_retry_time() ||
-                                   !network.dial_bucket.take_tokens(context_.now, demand_.expects_stalls ? 3 : 1,
-                                                                    kMaxDialsPerSecond, 2 * kMaxDialsPerSecond)))
+  if (!has_path(is_relay_path) &&
+      (std::ranges::none_of(relay.contact.addresses, is_reachable) || context_.now < relay.validator.get_retry_time() ||
+       !network.dial_bucket.take_tokens(context_.now, demand_.expects_stalls ? 3 : 1, kMaxDialsPerSecond,
+                                        2 * kMaxDialsPerSecond)))
     return false;
   const bool tries_tls = context_.config.has_tls &&
                          (needs_tls || (is_selected && demand_.needs_alternatives) || allows_tls(relay, network));
   for (const SocketAddress& address : relay.contact.addresses) {
-    if (!(address.ip.is_ipv4() ? network.config.has_ipv4 : network.config.has_ipv6)) continue;
+    if (!is_reachable(address)) continue;
     require_carrier(relay, network, address, Transport::kUdp);
     if (tries_tls) require_carrier(relay, network, address, Transport::kTls);
   }

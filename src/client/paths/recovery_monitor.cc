@@ -187,6 +187,7 @@ CallConditions RecoveryMonitor::get_conditions() const {
           .is_degraded = is_interrupted_ || context_.is_call_degraded(),
           .is_local = !context_.ticket.peer_relays.empty() &&
                       context_.ticket.peer_relays.front() == context_.get_assigned_relay(),
+          .moves_after_peer = context_.ticket.participant != 0,
           .is_narrow = primary->get_last_mile().is_narrow(),
           .has_spare_rate = primary->get_last_mile().get_spare_rate() >= kMinSpareRepairRate,
           .is_carrier_congested =

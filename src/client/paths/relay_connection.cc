@@ -186,6 +186,7 @@ void RelayConnection::measure_link() {
 void RelayConnection::update_path() {
   const Instant now = context_.now;
   path_.cost.is_closing = state_.service.draining || network_.close_time != kNever;
+  path_.is_drain_optional = state_.service.is_drain_optional && network_.close_time == kNever;
   path_.cost.is_metered = network_.config.is_metered;
   path_.validator.advance_time(now);
   if (!link_) return;

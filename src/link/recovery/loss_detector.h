@@ -83,6 +83,7 @@ class LossDetector {
   Duration get_reorder_window() const { return std::max(reorder_window_, previous_reorder_window_); }
   const RoundTripEstimator& get_round_trip() const { return round_trip_; }
   const LossEstimator& get_loss() const { return loss_; }
+  LossEstimator& get_loss() { return loss_; }
   PathMtu& get_path_mtu() { return path_mtu_; }
   const PathMtu& get_path_mtu() const { return path_mtu_; }
   // Passes each chunk without a report to RepairTracker::schedule_final_repeat, once.

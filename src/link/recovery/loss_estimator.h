@@ -1,5 +1,8 @@
 #pragma once
 
+#include <tuple>
+#include <utility>
+
 #include "common/units.h"
 
 namespace wovenline {
@@ -13,6 +16,14 @@ class LossEstimator {
     previous_send_time_ = send_time;
   }
   void record_outcomes(Instant now, uint32_t delivered_count, uint32_t lost_count);
+
+  // Takes the estimates, but not the sums, of an earlier link on the same path.
+  void inherit_estimates(const LossEstimator& previous) {
+    const auto counts = std::pair(delivered_count_, lost_count_);
+    *this = previous;
+    std::tie(delivered_count_, lost_count_) = counts;
+    is_in_run_ = false;
+  }
 
   // The mean over about a second; longer under bursts, and up to 20 s on an idle link.
   double get_loss_fraction() const { return slow_.get_fraction(); }

@@ -55,7 +55,7 @@ void CallerSession::order_instances() {
 
 void CallerSession::take_over_call() {
   takeover_time_ = worker_.now;
-  service_.draining = worker_.should_move_callers();
+  service_ = apply_drain_state(service_);
   const InstanceId former_id = std::exchange(participant_->current_instance_id, rank_.id);
   if (former_id != 0 && former_id != rank_.id) {
     const bool is_alone = std::ranges::count_if(participant_->sessions, &CallerSession::is_candidate) == 1;

@@ -68,11 +68,15 @@ ServiceState CallerSession::apply_cpu_state(ServiceState service) const {
 
 bool CallerSession::is_invited() const { return worker_.now - invitation_time_ < kInvitationLifetime; }
 
-void CallerSession::announce_drain() {
-  ServiceState service = service_;
+ServiceState CallerSession::apply_drain_state(ServiceState service) const {
   service.draining = worker_.should_move_callers();
-  update_service(service);
-  if (!service.draining) return;
+  service.is_drain_optional = service.draining && !worker_.is_draining();
+  return service;
+}
+
+void CallerSession::announce_drain() {
+  update_service(apply_drain_state(service_));
+  if (!service_.draining) return;
   list_check_time_ = kDistantPast;
   refresh_relay_list();
 }

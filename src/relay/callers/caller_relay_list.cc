@@ -33,7 +33,8 @@ void CallerSession::handle_request(CallerLink& /*link*/, const RelayListRequest&
 
 RelayList CallerSession::build_relay_list() const {
   return {worker_.topology->list_attachment_candidates(list_region_, combine_hashes(grant_.call_id, grant_.participant),
-                                                       kMaxListedRelays)};
+                                                       kMaxListedRelays,
+                                                       selected_link_->get_link().get_path().remote.ip.is_ipv4())};
 }
 
 void CallerSession::refresh_relay_list() {

@@ -22,7 +22,7 @@ CallerSession::CallerSession(WorkerContext& worker, const Parts& parts, const Ca
       grant_seal_(handshake.grant_seal),
       rank_{.id = handshake.instance_id},
       open_time_(worker.now) {
-  service_.draining = worker.should_move_callers();
+  service_ = apply_drain_state(service_);
 }
 
 void CallerSession::add_link(CallerLink& link) {

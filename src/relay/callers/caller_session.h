@@ -121,8 +121,12 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
 
   // caller_uplink.cc
   bool may_send_while_not_current(Stream stream) const;
+  // Returns the longest route delay to which the operator's policy may move this flow.
+  Duration update_route_budget(const PacketHeader& header);
   void echo_probe(CallerLink& link, const Packet& packet);
 
+  // Of the caller's packets at this relay. Empty without a policy.
+  std::optional<Duration> mean_time_left_;
   uint64_t policed_packets_ = 0;
   // See CallerDetails::exceeds_ticket.
   Instant excess_time_ = kDistantPast;
@@ -149,6 +153,7 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   uint8_t count_route_layers() const;
   size_t count_region_crossings() const;
   ServiceState apply_cpu_state(ServiceState service) const;
+  ServiceState apply_drain_state(ServiceState service) const;
   void update_service(const ServiceState& service);
   void send_state(CallerLink& link, uint32_t heartbeat_sequence);
 

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kRateChangeTime = 2s;
 // A caller sends at most one echo probe per audio interval.
 constexpr double kMaxEchoesPerSecond = 50;
+// In packets.
+constexpr int kBudgetMemory = 32;
+// For jitter, and a retransmission on a caller's link.
+constexpr Duration kRouteDelayMargin = 60ms;
 
 }  // namespace
 
@@ -50,11 +54,23 @@ void CallerSession::handle_packet(CallerLink& link, Packet& packet) {
   const bool is_probe = header.is_duplicate && is_primary() && header.alternates.front() != peer_relays_.front();
   if (is_primary()) header.is_duplicate = is_probe;
   if (!is_probe) peer_relays_ = header.alternates;
-  const PathChoice result =
-      parts_.forwarder.route_from_caller(packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay));
+  const PathChoice result = parts_.forwarder.route_from_caller(
+      packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay), update_route_budget(header));
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet || header.stream == Stream::kData || is_probe) return;
   record_route(result);
+}
+
+// Only a policy needs the budget. It follows audio and reports, which do not wait behind video.
+Duration CallerSession::update_route_budget(const PacketHeader& header) {
+  if (!worker_.topology->has_policy_rules()) {
+    mean_time_left_.reset();
+  } else if (!is_video(header.stream) && header.translation) {
+    const Duration time_left = parts_.forwarder.get_time_left(header);
+    mean_time_left_ =
+        time_left + (mean_time_left_.value_or(time_left) - time_left) * (kBudgetMemory - 1) / kBudgetMemory;
+  }
+  return mean_time_left_ ? *mean_time_left_ - kRouteDelayMargin : Duration::max();
 }
 
 void CallerSession::echo_probe(CallerLink& link, const Packet& packet) {

@@ -161,6 +161,14 @@ void TrunkPolicy::set_allocation(Instant now, const TrunkAllocation& allocation)
   }
 }
 
+void TrunkPolicy::inherit_state(const TrunkPolicy& previous) {
+  reporter_.inherit_load(previous.reporter_);
+  allocation_ = previous.allocation_;
+  allocation_time_ = previous.allocation_time_;
+  repair_ = previous.repair_;
+  rate_interval_start_ = previous.rate_interval_start_;
+}
+
 void TrunkPolicy::update_decision(const LinkSummary& summary, LinkDecision& decision) {
   const Instant now = summary.now;
   if (!has_allocation(now)) allocation_ = {};

@@ -22,6 +22,8 @@ class TrunkPolicy : public LinkPolicy {
   RepairPlan plan_repair(const RepairRequest& request) override { return repair_.plan_transmission(request); }
 
   void set_allocation(Instant now, const TrunkAllocation& allocation);
+  // The lane's previous session, whose traffic this one takes over, had previous.
+  void inherit_state(const TrunkPolicy& previous);
   // See RepairConditions::is_relay_busy.
   void set_relay_busy(bool is_busy) { is_relay_busy_ = is_busy; }
   bool has_allocation(Instant now) const { return now - allocation_time_ <= kTrunkMessageLifetime; }

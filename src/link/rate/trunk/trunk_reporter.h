@@ -17,6 +17,14 @@ class TrunkReporter {
   std::optional<TrunkReport> take_due_report(const LinkSummary& summary, const TrunkAllocation& allocation,
                                              bool is_overdue);
 
+  // Continues the load and the evidence of the lane's previous session. The samples belong to that session's link.
+  void inherit_load(const TrunkReporter& previous) {
+    *this = previous;
+    sampler_ = {};
+    sent_bytes_ = 0;
+    round_trip_rise_ = {};
+  }
+
   // True for some time after a lane's flows have left a bottleneck, too. Other lanes without media report nothing.
   static bool measures_bottleneck(const LinkSummary& summary, const TrunkAllocation& allocation);
   DataRate get_peak_media_cost() const { return peak_media_cost_; }
