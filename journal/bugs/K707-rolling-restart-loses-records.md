@@ -13,10 +13,15 @@ Only the leader filed an unanswered call. A reload of the ledger took no replaye
 - A reload takes the deletions after the last applied batch for new. After `recover` that can only repeat events.
 - A first cursor has the end of each node that answers.
 - A cursor that only an absent node continues gets 503 for 10 s before it gets a gap.
+- `live-sessions` has the sequence up to which the records are written. After a start, the later deletions in the log are recorded, so a crash of all nodes loses no waiting record.
 
-Replaying the ledger from a saved sequence was rejected on paper: the log keeps only live calls whole, so a busy ledger would lack some deleted ones after each restart.
+That replay cannot continue the old chain: the log keeps only live calls whole, so a busy ledger lacks some deleted ones after a restart.
+
+**Left.** A relay that crashes reports no open session; periodic snapshots of 3 million sessions would exceed all other reports. A node whose writes fail for longer than
+256 MiB of records loses the rest; the other nodes have them. Neither was tried.
 
 **Cost.** Followers' files also hold the unanswered calls. A call that ends up to 2 s before a stop has an incomplete copy on that node.
 
-**Tests.** `RecordModelTest.RollingRestartWithoutAWaitLosesNoEvent`, `CallRecordTest.OrderlyStopWritesTheRecordsThatStillWait`,
+**Tests.** `RecordModelTest.RollingRestartWithoutAWaitLosesNoEvent`, `.CrashOfAllNodesLosesNoRecord`, `CallRecordTest.OrderlyStopWritesTheRecordsThatStillWait`,
+`.RecordThatWaitsAtACrashIsWrittenAfterTheRestart`,
 `CallHistoryTest.ReloadRecordsTheDeletionsAfterTheLastAppliedBatch`, `EventLogTest.FirstCursorOfARestartedNodeOutlastsIt`.

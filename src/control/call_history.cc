@@ -171,7 +171,7 @@ std::array<std::optional<ReceptionCounts>, 2> CallHistoryTable::add_session(Inst
         count_expected_sessions(entry->history) > expected_count)
       entry->state = RecordState::kPending;
   }
-  if (!entry->history.record && unsaved_sessions_.size() < kMaxUnsavedSessionCount)
+  if ((!entry->history.record || entry->needs_event) && unsaved_sessions_.size() < kMaxUnsavedSessionCount)
     unsaved_sessions_.push_back(session);
   schedule_check(now, quality.call_id, *entry);
   CallHistory& history = entry->history;
@@ -187,7 +187,7 @@ LiveSessionPage CallHistoryTable::list_live_sessions(CallId first_call_id) {
   auto next = entries_.lower_bound(first_call_id);
   for (size_t count = 0; count < kMaxChecksPerCall && next != entries_.end(); ++count) {
     const auto& [call_id, entry] = *next++;
-    if (entry.history.record) continue;
+    if (entry.history.record && !entry.needs_event) continue;
     for (const ParticipantIndex index : {0, 1}) {
       for (const ParticipantQuality::Instance& instance : entry.history.qualities[index].get_instances()) {
         const CallQuality quality{.call_id = call_id,
@@ -210,6 +210,7 @@ LiveSessionPage CallHistoryTable::list_live_sessions(CallId first_call_id) {
 }
 
 void CallHistoryTable::restore_checkpoint(HistoryCheckpoint checkpoint) {
+  recorded_sequence_ = checkpoint.complete_sequence;
   if (!coverage_.restore_relays(std::move(checkpoint.relays))) return;
   min_admission_time_ = checkpoint.min_admission_time;
   min_admission_sequence_ = checkpoint.applied_sequence;
@@ -227,15 +228,19 @@ void CallHistoryTable::add_deletion(const CallRecord& record, Instant min_admiss
   if (entry == nullptr || (entry->history.record && !is_new)) return;
   CallHistory& history = entry->history;
   history.record = std::make_shared<CallRecord>(record);
-  // The sessions of a call that ended before this node's start were not saved.
+  // The sessions of a call that ended before this node's start may have been recorded and discarded.
   history.min_admission_time = is_new ? resolve_admission_time(min_admission_time) : kUnknownAdmissionTime;
   history.deletion_time = observed_time_;
   history.deletion_span = {ledger_time_, kNever};
   history.listings.clear();
   undated_deletions_.push_back(record.call_id);
-  entry->is_deletion_new = entry->needs_event = is_new;
+  // The limit keeps the calls of a long downtime, which other nodes have, from displacing this node's own records.
+  const bool is_recovered = !is_new && cleared_sequence_ == 0 && recorded_sequence_ != 0 &&
+                            applied_sequence_ >= recorded_sequence_ &&
+                            recovered_deletion_count_++ < kEndedCallAllowance;
+  entry->is_deletion_new = entry->needs_event = is_new || is_recovered;
   entry->state = RecordState::kPending;
-  if (is_new) untaken_deletions_.emplace_back(applied_sequence_, record.call_id);
+  if (entry->needs_event) untaken_deletions_.emplace_back(applied_sequence_, record.call_id);
   checks_.erase({entry->check_time, entry->deletion_number, record.call_id});
   entry->deletion_number = ++deletion_count_;
   schedule_check(observed_time_, record.call_id, *entry);
@@ -407,10 +412,13 @@ EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger,
   ended.progress.are_records_numbered = now - coverage_.get_unnumbered_report_time() > kSessionWaitTime;
   ended.progress.record_positions = coverage_.list_positions();
   ended.progress.is_stopping = is_stopping_;
-  if (progress_.sees_all_deletions) min_admission_sequence_ = applied_sequence_;
-  ended.checkpoint = {now, min_admission_sequence_, min_admission_time_};
+  if (progress_.sees_all_deletions) {
+    min_admission_sequence_ = applied_sequence_;
+    recorded_sequence_ = progress_.complete_sequence;
+  }
+  ended.checkpoint = {now, min_admission_sequence_, min_admission_time_, {}, recorded_sequence_};
   for (const auto& [relay, coverage] : coverage_.get_relays()) ended.checkpoint.relays.push_back(coverage);
-  ended.has_live_calls = ledger.get_calls().get_call_count() > 0;
+  ended.has_unrecorded_calls = ledger.get_calls().get_call_count() > 0 || !untaken_deletions_.empty();
   return ended;
 }
 

@@ -52,25 +52,28 @@ struct HistoryCheckpoint {
   // No live call is older.
   Instant min_admission_time = kDistantPast;
   std::vector<RelayCoverage> relays;
+  // See HistoryProgress. 0 if it is unknown.
+  uint64_t complete_sequence = 0;
 
   // Converts its times to another clock, on which it was taken at new_time.
   void shift_times(Instant new_time);
   auto tie_fields() {
-    return std::tuple(field<1>(time), field<2>(applied_sequence), field<3>(min_admission_time), field<4>(relays));
+    return std::tuple(field<1>(time), field<2>(applied_sequence), field<3>(min_admission_time), field<4>(relays),
+                      field<5>(complete_sequence));
   }
 };
 
 struct EndedCalls {
   std::vector<CallHistory> calls;
   bool has_more = false;
-  // The sessions of live calls that have arrived since the last result, and that no LiveSessionPage has had.
+  // The sessions of unrecorded calls that have arrived since the last result, and that no LiveSessionPage has had.
   std::vector<ReportedSession> unsaved_sessions;
   std::vector<ReportedStatusChange> status_changes;
   HistoryProgress progress;
   // Valid together with the sessions of this and all earlier results.
   HistoryCheckpoint checkpoint;
-  // Without one, a restart needs no checkpoint.
-  bool has_live_calls = false;
+  // Some calls are live or wait for their records. Otherwise a restart needs no new checkpoint.
+  bool has_unrecorded_calls = false;
 };
 
 struct LiveSessionPage {
@@ -98,9 +101,9 @@ class CallHistoryTable {
   // A repeated record counts once. Returns the total of each participant that has left. call is the ledger's, or null.
   std::array<std::optional<ReceptionCounts>, 2> add_session(Instant now, const ReportedSession& session,
                                                             const CallEntry* call = nullptr);
-  // Of the calls that are not deleted, with an entry without a session for the counts of each instance.
+  // Of the calls that are not recorded yet, with an entry without a session for the counts of each instance.
   LiveSessionPage list_live_sessions(CallId first_call_id);
-  // Has no effect after the first report.
+  // After the first report, only its complete_sequence is used.
   void restore_checkpoint(HistoryCheckpoint checkpoint);
   void add_deletion(const CallRecord& record, Instant min_admission_time, bool is_leader);
   void add_status_change(const ReportedStatusChange& change);
@@ -132,7 +135,7 @@ class CallHistoryTable {
 
   struct Entry {
     CallHistory history;
-    // The deletion is not an old one that a load of the ledger has replayed.
+    // The deletion is not one that this node has recorded before a load of the ledger replayed it.
     bool is_deletion_new = false;
     // It is new, and take_ended_calls has not returned the call yet.
     bool needs_event = false;
@@ -176,6 +179,10 @@ class CallHistoryTable {
   uint64_t applied_sequence_ = 0;
   // The last batch that an earlier ledger of this process had applied; 0 if none was current.
   uint64_t cleared_sequence_ = 0;
+  // An earlier process has recorded the deletions up to this batch; 0 if that is unknown.
+  uint64_t recorded_sequence_ = 0;
+  // Of the later deletions, those that the first load of the ledger has replayed.
+  size_t recovered_deletion_count_ = 0;
   // The arguments of record_ledger_head whose batches are not applied yet.
   std::deque<std::pair<Instant, uint64_t>> ledger_heads_;
   Instant ledger_time_ = kDistantPast;

@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "common/input_error.h"
 #include "common/random.h"
 #include "support/temporary_directory.h"
@@ -180,6 +182,33 @@ TEST_F(EventLogTest, FirstCursorOfARestartedNodeOutlastsIt) {
   run_seconds(20);
   EXPECT_EQ(count_missing_events(), 0);
   EXPECT_EQ(gap_count_, 0);
+}
+
+TEST_F(EventLogTest, CursorNamesANodeThatHasReplacedManyOthers) {
+  for (int number = 10; number < 30; ++number) {
+    nodes_[0].log.value().add_peer_end(now_, {.next_cursor = {{{std::to_string(number)}}}});
+    run_seconds(10);
+  }
+  const EventCursor cursor = query_node({EventReadMode::kSeekEnd, {"0"}}).next_cursor;
+  for (const std::string name : {"1", "2", "29"})
+    EXPECT_EQ(std::ranges::count(cursor.positions, name, &EventPosition::node_name), 1) << name;
+}
+
+TEST_F(EventLogTest, EmptySegmentsOfFailedWritesAreDeleted) {
+  std::ofstream(get_directory(0) / "1.events").close();
+  start_node(0);
+  run_seconds(1);
+  EXPECT_FALSE(fs::exists(get_directory(0) / "1.events"));
+}
+
+TEST_F(EventLogTest, OldSegmentsAreDeletedOnlyIfThatFreesEnoughSpace) {
+  run_seconds(300);
+  const auto count_segments = [&] { return std::distance(fs::directory_iterator(get_directory(0)), {}); };
+  const auto segment_count = count_segments();
+  nodes_[0].log.value().free_disk_space(kMaxBytes);
+  EXPECT_EQ(count_segments(), segment_count);
+  nodes_[0].log.value().free_disk_space(1);
+  EXPECT_EQ(count_segments(), segment_count - 1);
 }
 
 TEST_F(EventLogTest, CursorThatIsCutShortIsRefused) {

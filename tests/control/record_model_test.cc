@@ -1,6 +1,8 @@
 // Seeded faults against the call records and the event stream. RecordModel checks each record as it is written.
 #include "record_model.h"
 
+#include "support/expected_failure.h"
+
 namespace wovenline {
 namespace {
 
@@ -118,6 +120,28 @@ TEST(RecordModelTest, RollingRestartWithoutAWaitLosesNoEvent) {
     EXPECT_EQ(model.count_missing_events(), 0);
     EXPECT_EQ(model.gap_count, 0);
   }
+}
+
+TEST(RecordModelTest, CrashOfAllNodesLosesNoRecord) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    RecordModel model(seed);
+    model.run_for(30s);
+    for (size_t index = 0; index < RecordModel::kNodeCount; ++index) model.stop_node(index, false);
+    model.finish_calls();
+    EXPECT_EQ(model.count_missing_events(), 0);
+  }
+}
+
+// A known issue. No record is falsely complete, and every call has one.
+TEST(RecordModelTest, CrashOfARelayIsExpectedToLoseItsOpenSessions) {
+  RecordModel model(1);
+  model.run_for(30s);
+  model.crash_relay(1);
+  model.finish_calls();
+  EXPECT_EQ(model.count_missing_events(), 0);
+  report_expected_failure(model.count_incomplete_calls() > 0,
+                          "records lack the sessions that were open on a crashed relay");
 }
 
 TEST(RecordModelTest, EachCallHasACompleteRecordThroughRestartsOfAllNodes) {

@@ -185,6 +185,24 @@ TEST(CallRecordTest, OrderlyStopWritesTheRecordsThatStillWait) {
   EXPECT_EQ(find_call_records(cluster.get_data_directory(0) / "call-records", "unanswered", [] {}).size(), 1);
 }
 
+TEST(CallRecordTest, RecordThatWaitsAtACrashIsWrittenAfterTheRestart) {
+  ControlCluster cluster({.node_count = 1});
+  cluster.bootstrap_nodes();
+  close_session(cluster, "one", 0);
+  cluster.wait_until("a checkpoint is saved", [&] {
+    std::optional<HistoryCheckpoint> checkpoint;
+    const LiveSessionFile file(cluster.get_data_directory(0) / "call-records/live-sessions");
+    return !file.load_sessions(&checkpoint).empty() && checkpoint && checkpoint->complete_sequence > 0;
+  });
+  cluster.send_until_decided("DELETE", "/v1/calls/one");
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  cluster.wait_until_ready();
+  ASSERT_EQ(cluster.get_process(0).stop_process(60s), 0);
+  const json records = find_call_records(cluster.get_data_directory(0) / "call-records", "one", [] {});
+  EXPECT_EQ(records.at(0)["participants"][0]["sessions"].size(), 1);
+}
+
 TEST(CallRecordTest, LookupWaitsForASlowSearch) {
   const HttpServer node({.address = {*IpAddress::parse_text("127.0.0.1"), 0}},
                         add_server_proof("", [](const HttpRequest& request, const HttpResponder& respond) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -57,6 +58,20 @@ TEST_F(StatusChangeTest, HealthyOpeningEndsTheDegradationOfALostOne) {
   mesh_.add_call(5);
   mesh_.run_for(3s);
   EXPECT_FALSE(is_first_caller_degraded());
+}
+
+// A known issue. Only the relay that has seen the timeout knows of the old status.
+TEST_F(StatusChangeTest, HealthyOpeningOnAnotherRelayIsExpectedToLeaveTheDegradationOfALostOne) {
+  degrade_first_caller();
+  call_.first.client.reset();
+  call_.second.client.reset();
+  mesh_.run_for(40s);
+  mesh_.add_caller(mesh_.issue_ticket(5, 0, {2}, {1}));
+  mesh_.add_caller(mesh_.issue_ticket(5, 1, {1}, {2}));
+  mesh_.run_for(3s);
+  report_expected_failure(is_first_caller_degraded(),
+                          "a participant stays degraded if both callers die and reopen on other relays");
+  EXPECT_LE(reasons_.size(), 3);
 }
 
 }  // namespace

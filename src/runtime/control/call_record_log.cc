@@ -70,9 +70,10 @@ void CallRecordLog::load_live_sessions() try {
   std::optional<HistoryCheckpoint> checkpoint;
   for (const ReportedSession& session : session_file_.load_sessions(&checkpoint))
     modify_service([&](AdmissionService& service, Instant now) { service.add_session(now, session); });
-  if (checkpoint)
-    modify_service(
-        [&](AdmissionService& service, Instant) { service.get_call_histories().restore_checkpoint(*checkpoint); });
+  if (!checkpoint) return;
+  written_sequence_ = checkpoint->complete_sequence;
+  modify_service(
+      [&](AdmissionService& service, Instant) { service.get_call_histories().restore_checkpoint(*checkpoint); });
 } catch (const std::exception& error) {
   log_warning("the sessions of live calls were not loaded", {{"error", error.what()}});
 }
@@ -102,11 +103,12 @@ void CallRecordLog::require_free_space(const fs::path& directory) const {
 
 void CallRecordLog::save_live_sessions(const EndedCalls& ended) try {
   const std::vector<ReportedSession>& unsaved_sessions = ended.unsaved_sessions;
-  const HistoryCheckpoint& checkpoint = ended.checkpoint;
+  HistoryCheckpoint checkpoint = ended.checkpoint;
+  checkpoint.complete_sequence = written_sequence_;
   const bool is_incomplete = replacement_time_ != kNever;
-  const bool is_due = is_incomplete
-                          ? read_monotonic_clock() >= replacement_time_
-                          : !unsaved_sessions.empty() || (ended.has_live_calls && checkpoint.time >= checkpoint_time_);
+  const bool is_due = is_incomplete ? read_monotonic_clock() >= replacement_time_
+                                    : !unsaved_sessions.empty() || !ended.calls.empty() ||
+                                          (ended.has_unrecorded_calls && checkpoint.time >= checkpoint_time_);
   if (config_.max_bytes == 0 || !is_due) return;
   checkpoint_time_ = checkpoint.time + kCheckpointInterval;
   fs::create_directories(config_.directory);
@@ -142,6 +144,7 @@ void CallRecordLog::write_taken_calls(const TakenCalls& taken) {
   const std::string event_error = write_events(queue_records(taken.ended, *taken.relays), taken.ended.progress);
   try {
     if (!queued_records_.empty()) write_queued_records();
+    written_sequence_ = taken.ended.checkpoint.complete_sequence;
     set_write_error(event_error);
   } catch (const std::exception& error) {
     set_write_error(error.what());
@@ -171,9 +174,17 @@ void CallRecordLog::write_last_calls() {
   if (results.empty()) return;
   if (replacement_time_ != kNever) replacement_time_ = kDistantPast;
   checkpoint_time_ = kDistantPast;
-  results.back().ended.unsaved_sessions = std::move(unsaved_sessions);
-  save_live_sessions(results.back().ended);
+  // The checkpoint claims the records only once they are written.
+  EndedCalls state{.unsaved_sessions = std::move(unsaved_sessions),
+                   .checkpoint = results.back().ended.checkpoint,
+                   .has_unrecorded_calls = std::ranges::any_of(results, [](const TakenCalls& taken) {
+                     return taken.ended.has_unrecorded_calls || !taken.ended.calls.empty();
+                   })};
+  save_live_sessions(state);
   for (const TakenCalls& taken : results) write_taken_calls(taken);
+  checkpoint_time_ = kDistantPast;
+  state.unsaved_sessions.clear();
+  save_live_sessions(state);
 }
 
 std::string CallRecordLog::queue_records(const EndedCalls& ended, const RelayDirectory& relays) {
@@ -196,6 +207,8 @@ std::string CallRecordLog::queue_records(const EndedCalls& ended, const RelayDir
 std::string CallRecordLog::write_events(std::string events, const HistoryProgress& progress) try {
   if (event_config_.max_bytes == 0) return "";
   fs::create_directories(event_config_.directory);
+  if (const uint64_t free_bytes = fs::space(event_config_.directory).available; free_bytes < min_free_disk_bytes_)
+    event_log_.free_disk_space(min_free_disk_bytes_ - free_bytes);
   require_free_space(event_config_.directory);
   event_log_.write_events(read_monotonic_clock(), std::move(events), progress);
   return "";

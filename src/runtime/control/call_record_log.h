@@ -81,6 +81,8 @@ class CallRecordLog {
   LiveSessionFile session_file_;
   // When session_file_ must next be replaced; kNever while it has every session.
   Instant replacement_time_ = kNever;
+  // The HistoryCheckpoint::complete_sequence of the records that have left queued_records_.
+  uint64_t written_sequence_ = 0;
   // When a checkpoint is due even without a new session.
   Instant checkpoint_time_ = kDistantPast;
   std::deque<std::string> queued_records_;

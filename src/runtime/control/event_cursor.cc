@@ -9,9 +9,6 @@
 namespace wovenline {
 namespace {
 
-// Above the nodes of a cluster. Those that were replaced longest ago are dropped.
-constexpr size_t kMaxPositionCount = 9;
-
 // A cursor that is cut short would otherwise still be valid, with fewer nodes.
 struct CheckedCursor {
   uint32_t checksum = 0;

@@ -8,6 +8,9 @@
 
 namespace wovenline {
 
+// Above the nodes of a cluster. Those that were replaced longest ago are dropped.
+inline constexpr size_t kMaxPositionCount = 9;
+
 struct EventCursor {
   // One for each node, the last that served first. The reader has had every event before each of them.
   std::vector<EventPosition> positions;

@@ -69,8 +69,18 @@ void EventFiles::delete_oldest_segments() {
   uint64_t total_bytes = max_bytes_ / kSegmentCount;
   for (auto entry = segments.rbegin(); entry != segments.rend(); ++entry) {
     total_bytes += entry->second;
-    if (total_bytes > max_bytes_) fs::remove(get_path(entry->first));
+    // A write that failed has left an empty one.
+    if (total_bytes > max_bytes_ || entry->second == 0) fs::remove(get_path(entry->first));
   }
+}
+
+void EventFiles::free_disk_space(uint64_t byte_count) {
+  const std::map<uint64_t, uint64_t> segments = list_segments();
+  auto first_kept = segments.begin();
+  for (uint64_t freed_bytes = 0; freed_bytes < byte_count; freed_bytes += first_kept++->second) {
+    if (first_kept == segments.end() || std::next(first_kept) == segments.end()) return;
+  }
+  for (auto entry = segments.begin(); entry != first_kept; ++entry) fs::remove(get_path(entry->first));
 }
 
 void EventFiles::append_block(EventBlock block) try {

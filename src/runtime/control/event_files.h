@@ -38,6 +38,8 @@ class EventFiles {
   // Starts a chain if none is open. Throws, and ends the chain, if the write fails.
   void append_block(EventBlock block);
   void end_chain();
+  // Deletes the oldest segments, but never the newest, if that frees byte_count bytes.
+  void free_disk_space(uint64_t byte_count);
   // Where the open chain continues.
   std::optional<EventPosition> get_end_position() const;
 

@@ -52,8 +52,13 @@ EventCursor EventLog::take_passed_samples(Instant now, const HistoryProgress& pr
     const Duration skew = sample.are_records_numbered && progress.are_records_numbered ? 0s : kMaxReportSkew;
     const bool is_passed = !sample.record_positions && sample.ledger_sequence <= progress.complete_sequence &&
                            sample.time + skew < std::min(now, progress.complete_time);
-    if (is_passed) peers.advance_position(sample.position);
-    return is_passed;
+    if (!is_passed) return false;
+    // A cursor has room for few nodes, so a new one displaces the one that this node has known the longest.
+    if (std::ranges::count(peers.positions, sample.position.node_name, &EventPosition::node_name) == 0 &&
+        peers.positions.size() == kMaxPositionCount - 1)
+      peers.positions.erase(peers.positions.begin());
+    peers.advance_position(sample.position);
+    return true;
   });
   return peers;
 }

@@ -8,7 +8,7 @@
 
 namespace wovenline {
 
-// One thread calls write_events; the other methods are thread-safe.
+// One thread calls write_events and free_disk_space; the other methods are thread-safe.
 class EventLog {
  public:
   EventLog(const std::filesystem::path& directory, uint64_t max_bytes, const std::string& node_name)
@@ -16,6 +16,8 @@ class EventLog {
 
   // events is as in EventBlock. Throws if the write fails, after which readers continue on another node.
   void write_events(Instant now, std::string events, const HistoryProgress& progress);
+  // See EventFiles.
+  void free_disk_space(uint64_t byte_count) { files_.free_disk_space(byte_count); }
   // The caller has lost events.
   void record_loss();
   // page is another node's answer to kSeekEnd.
