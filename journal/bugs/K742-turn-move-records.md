@@ -8,6 +8,7 @@ The peer took it for a restart, which degrades a call for 2 s.
 
 - An instance that does not hear the peer keeps its status while the sibling's instance is newer, or while the client has sent nothing since a stall. Payloads count by their arrival, and notices that waited through a stall are ignored.
 - It ends as `moved`, with final counts up to the peer's last packet, and an estimate for the time from there to the successor's start.
+- A session that lasts until a drain's timeout ends 200 ms before it, so that its record is reported.
 - `takeover_count` marks the failovers that started an instance, and `is_handover` tells the peer that a drain lost nothing.
 
 On real processes the drain now has no event and a complete record. The pause has 12 missed packets and a gap of 231 ms, against 11 and 242 ms in the browser.

@@ -8,4 +8,7 @@ old instance of the controlled one, which therefore never saw media on the offer
 A notice now names the peer's relays as the serving instance knows them, and is sent when they change. The new instance starts with them, and sends a further report there if it knows the peer elsewhere. Passing the peer's reports on to the
 sibling was rejected, because they may have crossed it already.
 
-On real processes the six calls then had gaps of at most 100 ms and lost no packet. Test: `TurnFailoverTest.ClientsThatLeaveASharedRelayTogetherReachEachOtherAtTheStandby`.
+A run through rolling restarts then showed three more faults. The old instances returned to each other, which kept both old pairs alive and counted the packets of the new ones as lost, so an instance that has handed over
+sends no reports and counts no further loss. It could report a degradation after its successor's status, so it reports none. And the client's checks of its old pairs kept it until the drain's timeout.
+
+On real processes the six calls then had gaps of at most 100 ms and lost no packet. Test: `TurnSharedRelayTest`.

@@ -16,6 +16,8 @@ constexpr Duration kRestartTimeout = 7s;
 
 std::string_view get_receiver_fragment(std::string_view username) { return username.substr(0, username.find(':')); }
 
+std::string_view get_sender_fragment(std::string_view username) { return username.substr(username.find(':') + 1); }
+
 // A client that has UDP uses no stream.
 std::vector<IcePair> remove_needless_streams(std::vector<IcePair> pairs) {
   const auto is_stream = [](const IcePair& pair) { return pair.allocation->is_stream(); };
@@ -35,18 +37,18 @@ void IcePairSelector::record_permission(Instant now, const IcePair& pair, Candid
   state.permitted_pair = pair;
   if (is_known) return;
   is_known = true;
-  update_lowest_peer(state, pair, rank);
-  // Both agents have restarted. Until then the old pairs are the only ones that work.
-  if (state.is_lowest_peer_new) begin_restart(now, state);
-}
-
-void IcePairSelector::update_lowest_peer(AllocationState& state, const IcePair& pair, CandidateRank rank) {
   const bool is_new = rank != CandidateRank::kFailover && std::ranges::none_of(allocations_, [&](const auto& entry) {
                         const AllocationState& other = entry.second;
                         return other.permitted_pair.allocation != nullptr &&
                                pair.allocation->is_newer_than(*other.permitted_pair.allocation) &&
                                other.permitted_ports[pair.peer.port % other.permitted_ports.size()];
                       });
+  update_lowest_peer(state, pair, rank, is_new);
+  // Both agents have restarted. Until then the old pairs are the only ones that work.
+  if (is_new) begin_restart(now, state);
+}
+
+void IcePairSelector::update_lowest_peer(AllocationState& state, const IcePair& pair, CandidateRank rank, bool is_new) {
   if (state.lowest_peer && (rank == CandidateRank::kFailover ||
                             std::pair(!is_new, rank) > std::pair(!state.is_lowest_peer_new, state.lowest_rank)))
     return;
@@ -67,15 +69,18 @@ void IcePairSelector::update_lowest_peer(AllocationState& state, const IcePair& 
 // other relay may have only the new allocations. The client takes media on any pair for which it has a permission.
 void IcePairSelector::begin_restart(Instant now, AllocationState& state) {
   const TurnAllocation* allocation = state.permitted_pair.allocation;
+  const auto is_replaced = [&](const Generation& generation) {
+    return generation.has_response && !generation.is_retired &&
+           allocation->replaces_allocation(*generation.pair.allocation);
+  };
   if (!is_steered_ || state.has_had_restart || allocation == nullptr || data_pair_.allocation == nullptr ||
-      !allocation->replaces_allocation(*data_pair_.allocation) ||
-      std::ranges::none_of(generations_, &Generation::has_response))
+      data_pair_.allocation->is_newer_than(*allocation) || std::ranges::none_of(generations_, is_replaced))
     return;
   state.has_had_restart = true;
   for (Generation& generation : generations_)
     generation.is_retired |= allocation->is_newer_than(*generation.pair.allocation);
   if (std::exchange(restart_deadline_, now + kRestartTimeout) == kNever) retired_pair_ = data_pair_;
-  data_pair_ = state.get_lowest_pair();
+  if (allocation->is_newer_than(*data_pair_.allocation)) data_pair_ = state.get_lowest_pair();
 }
 
 void IcePairSelector::cancel_restart() {
@@ -84,8 +89,10 @@ void IcePairSelector::cancel_restart() {
   for (Generation& generation : generations_) generation.is_retired = false;
 }
 
-void IcePairSelector::expire_restart(Instant now) {
+void IcePairSelector::handle_timeouts(Instant now) {
   if (now >= restart_deadline_) cancel_restart();
+  if (data_pair_.allocation == nullptr || now - data_pair_.allocation->payload_time >= kIdleAllocationTime)
+    follow_newest_generation();
 }
 
 bool IcePairSelector::admit_check(const IcePair& pair, const std::string& username) {
@@ -107,7 +114,6 @@ bool IcePairSelector::record_check(Instant now, const IcePair& pair, const StunM
   if (!admit_check(pair, username)) return false;
   if (transactions_.size() == kMaxIceTransactionCount) transactions_.pop_front();
   transactions_.push_back({check.transaction_id, pair});
-  if (!is_steered_) follow_connecting_client(now, pair, username);
   if (Generation* generation = find_generation(username)) {
     if (pair.peer.port == offered_port_) {
       offered_port_.reset();
@@ -127,16 +133,19 @@ bool IcePairSelector::record_check(Instant now, const IcePair& pair, const StunM
     // The peer would take the cost of another network for that of the pair in use.
     return !is_steered_ || pair.allocation == generation->pair.allocation;
   }
+  const auto has_peer_fragment = [&](const Generation& generation) {
+    return get_sender_fragment(generation.username) == get_sender_fragment(username);
+  };
+  if (std::ranges::none_of(generations_, has_peer_fragment))
+    begin_restart(now, allocations_[pair.allocation->relayed_address.port]);
   add_generation({username, pair, cost});
   return true;
 }
 
 // The passive side of DTLS sends nothing but STUN until it has received, and its former allocation may be dead.
-void IcePairSelector::follow_connecting_client(Instant now, const IcePair& pair, const std::string& username) {
-  const Generation* generation = find_generation(username);
-  if (generation != nullptr && (generation->has_data || generation != &generations_.back())) return;
-  if (data_pair_.allocation != nullptr && now - data_pair_.allocation->payload_time < kIdleAllocationTime) return;
-  data_pair_ = pair;
+void IcePairSelector::follow_newest_generation() {
+  if (is_steered_ || generations_.empty() || generations_.back().has_data) return;
+  data_pair_ = generations_.back().pair;
   sending_pair_ = {};
 }
 

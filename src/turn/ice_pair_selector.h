@@ -33,7 +33,9 @@ class IcePairSelector {
   }
   void remove_allocation(const TurnAllocation& allocation);
   // Called several times a second.
-  void expire_restart(Instant now);
+  void handle_timeouts(Instant now);
+  // Delivers on the pair of the newest checks of a client that is not steered, until it sends data itself.
+  void follow_newest_generation();
 
   // For an ICE check of the peer, or its response to one of the client's.
   IcePair select_pair(Instant now, const StunMessage& message);
@@ -51,6 +53,9 @@ class IcePairSelector {
   std::vector<IcePair> list_standby_pairs() const;
 
   bool has_ice() const { return !generations_.empty(); }
+  bool is_newest_generation(const std::string& username) const {
+    return has_ice() && generations_.back().username == username;
+  }
   bool is_steered() const { return is_steered_; }
 
  private:
@@ -89,13 +94,12 @@ class IcePairSelector {
   const AllocationState& get_state(const TurnAllocation& allocation) const {
     return allocations_.at(allocation.relayed_address.port);
   }
-  void update_lowest_peer(AllocationState& state, const IcePair& pair, CandidateRank rank);
-  // Does nothing unless the allocation of state replaces the one in use.
+  void update_lowest_peer(AllocationState& state, const IcePair& pair, CandidateRank rank, bool is_new);
+  // Does nothing unless the allocation of state replaces one that is in use.
   void begin_restart(Instant now, AllocationState& state);
   void cancel_restart();
   // Returns false if the generation of the check is retired.
   bool admit_check(const IcePair& pair, const std::string& username);
-  void follow_connecting_client(Instant now, const IcePair& pair, const std::string& username);
   IcePair select_check_pair(Instant now, const std::string& username);
   Generation* find_generation(const std::string& username);
   void add_generation(Generation generation);

@@ -11,12 +11,29 @@ namespace {
 // The longest that StatusMonitor allows.
 constexpr Duration kStatusUpdateInterval = 50ms;
 constexpr Duration kHeartbeatInterval = 500ms;
+// The peer's reports reflect the first one of this instance within this time.
+constexpr Duration kFirstContactTime = 1200ms;
 // Shaped video keeps this much of its deadline for the queues of the trunks.
 constexpr Duration kTrunkQueueAllowance = 60ms;
 // A shorter queue would not hold one frame.
 constexpr Duration kMinShaperDelay = 50ms;
 
 bool is_sender_report(Bytes payload) { return is_rtp_or_rtcp(payload) && payload[1] == 200; }
+
+// While both relays serve, the peer may send to each in turn, so what is missing at one is no loss.
+void discard_later_losses(const ReceptionCounts& earlier, ReceptionCounts& counts) {
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    const uint32_t missed_count =
+        earlier.expected_packets[index] - std::min(earlier.on_time_packets[index], earlier.expected_packets[index]);
+    counts.expected_packets[index] =
+        std::min(counts.expected_packets[index], counts.on_time_packets[index] + missed_count);
+    counts.estimated_packets[index] = std::min(counts.estimated_packets[index], earlier.estimated_packets[index]);
+  }
+  counts.longest_audio_gap_ms = std::min(counts.longest_audio_gap_ms, earlier.longest_audio_gap_ms);
+  counts.bad_window_count = std::min(counts.bad_window_count, earlier.bad_window_count);
+  counts.video_freeze_count = std::min(counts.video_freeze_count, earlier.video_freeze_count);
+  counts.video_freeze_ms = std::min(counts.video_freeze_ms, earlier.video_freeze_ms);
+}
 
 }  // namespace
 
@@ -79,16 +96,21 @@ void ProxyCaller::detach_caller(bool is_hang_up) {
   close_connection(0s);
 }
 
+Instant ProxyCaller::get_reception_end_time() const {
+  return peer_.has_received_from_peer() ? context_.now - peer_.get_newest_packet_age() : context_.start_time;
+}
+
 // The peer has sent to the successor since it was last heard here, except for the outage before that one's start.
 void ProxyCaller::detach_moved_caller(Instant successor_time) {
   const Instant now = context_.now = worker_.now;
   if (presence_.is_primary) {
-    const Instant reception_end_time =
-        peer_.has_received_from_peer() ? now - peer_.get_newest_packet_age() : context_.start_time;
+    const Instant reception_end_time = get_reception_end_time();
     receiver_.get_monitor().set_call_ended(reception_end_time, true);
     update_heartbeat();
     ReceptionCounts& counts = context_.heartbeat.quality;
-    if (const Duration outage = successor_time - reception_end_time; outage > 0us && peer_.was_peer_sending_audio()) {
+    if (presence_.has_successor) discard_later_losses(succeeded_counts_, counts);
+    if (const Duration outage = successor_time - reception_end_time;
+        outage > 0us && !worker_.should_move_callers() && peer_.was_peer_sending_audio()) {
       counts.expected_packets[0] += outage / kAssumedAudioInterval;
       counts.estimated_packets[0] += outage / kAssumedAudioInterval;
       counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, outage / 1ms);
@@ -125,6 +147,9 @@ void ProxyCaller::set_presence(const Presence& presence) {
   if (presence.is_primary != previous.is_primary || presence.is_client_silent != previous.is_client_silent ||
       context_.heartbeat.sequence == 0)
     send_heartbeat();
+  if (presence.has_successor && !previous.has_successor) {
+    succeeded_counts_ = receiver_.get_monitor().get_counts(get_reception_end_time());
+  }
   // It precedes the first payload, so that the peer's answer comes to this relay.
   if (presence.sends_reports && !previous.sends_reports) send_report();
 }
@@ -162,6 +187,7 @@ Bytes ProxyCaller::pop_payload(ClientSink& sink) {
 
 void ProxyCaller::send_payload(Instant arrival_time, Bytes payload) {
   const Instant now = context_.now = worker_.now;
+  if (owes_handover_report()) send_report();
   // The client measures its round trip by these, and would retransmit what is still in the queue.
   const bool follows_video = is_sender_report(payload) && shaper_.has_backlog();
   if (!follows_video &&
@@ -250,8 +276,8 @@ void ProxyCaller::update_status() {
 }
 
 bool ProxyCaller::is_status_frozen() const {
-  return presence_.is_in_doubt &&
-         (!peer_.has_received_from_peer() || peer_.get_newest_packet_age() > kDeliveryDeadline);
+  const bool hears_peer = peer_.has_received_from_peer() && peer_.get_newest_packet_age() <= kDeliveryDeadline;
+  return presence_.has_successor || (presence_.is_in_doubt && !hears_peer);
 }
 
 // Nobody else would tell the backend of this relay's crash.
@@ -264,7 +290,14 @@ void ProxyCaller::list_caller() {
   worker_.shared.board.add_new_call(call);
 }
 
+// A new instance of the peer must learn of a handover before it takes this one for a restart, or returns to the former.
+bool ProxyCaller::owes_handover_report() const {
+  return succession_ == Succession::kHandover && presence_.sends_reports &&
+         informed_peer_id_ != peer_.get_running_instance();
+}
+
 bool ProxyCaller::is_report_due() const {
+  if (owes_handover_report()) return true;
   const Instant mute_time = audio_time_ + kMuteTime;
   return presence_.sends_reports && (context_.now - report_time_ >= kReportInterval - kStatusUpdateInterval / 2 ||
                                      (report_time_ < mute_time && mute_time <= context_.now));
@@ -272,11 +305,20 @@ bool ProxyCaller::is_report_due() const {
 
 void ProxyCaller::introduce_to_peer(const AttachmentList& peer_relays) {
   context_.now = worker_.now;
-  if (presence_.sends_reports && peer_relays.front() != peer_.get_primary_relay()) send_report_to(peer_relays);
+  // If an instance of the peer has just started, peer_relays are those of its predecessor.
+  const bool knows_new_instance = peer_.get_report().uptime < UINT8_MAX;
+  if (presence_.sends_reports && !knows_new_instance && peer_relays.front() != peer_.get_primary_relay())
+    send_report_to(peer_relays);
+}
+
+void ProxyCaller::send_report() {
+  report_time_ = context_.now;
+  first_report_time_ = std::min(first_report_time_, report_time_);
+  informed_peer_id_ = peer_.get_running_instance();
+  send_report_to(peer_.get_relays());
 }
 
 void ProxyCaller::send_report_to(const AttachmentList& peer_relays) {
-  report_time_ = context_.now;
   PeerReport report = start_peer_report(context_, peer_, receiver_, status_);
   report.relays = context_.relays;
   report.is_handover = succession_ == Succession::kHandover;
@@ -308,6 +350,9 @@ void ProxyCaller::submit_heartbeat(bool is_primary, Instant time) {
   heartbeat.primary = is_primary;
   heartbeat.role = is_primary ? PathRole::kActive : PathRole::kStandby;
   heartbeat.uptime_ms = std::min<int64_t>((time - context_.start_time) / 1ms, UINT32_MAX);
+  // The peer cannot hear a client that is still ringing.
+  if (heartbeat.reason == StatusReason::kSendLoss && context_.now - kFirstContactTime < first_report_time_)
+    heartbeat.reason = StatusReason::kNone;
   if (presence_.is_client_silent && heartbeat.reason == StatusReason::kNone) heartbeat.reason = StatusReason::kNoRelay;
   get_session().handle_message(*this, heartbeat);
 }

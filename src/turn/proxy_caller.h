@@ -41,6 +41,8 @@ class ProxyCaller final : public CallerLink {
     bool has_client = false;
     // The other relay may be the one that serves the client, so the peer's silence here proves no outage.
     bool is_in_doubt = false;
+    // It does, with a newer instance, which reports the status.
+    bool has_successor = false;
 
     bool operator==(const Presence&) const = default;
   };
@@ -91,8 +93,10 @@ class ProxyCaller final : public CallerLink {
   void skip_video(size_t packet_count);
   void update_status();
   void update_shaper();
+  Instant get_reception_end_time() const;
+  bool owes_handover_report() const;
   bool is_report_due() const;
-  void send_report() { send_report_to(peer_.get_relays()); }
+  void send_report();
   void send_report_to(const AttachmentList& peer_relays);
   bool is_status_frozen() const;
   void update_heartbeat();
@@ -109,11 +113,16 @@ class ProxyCaller final : public CallerLink {
   Presence presence_;
   Instant audio_time_ = kDistantPast;
   Instant status_time_ = kDistantPast;
+  Instant first_report_time_ = kNever;
   Instant report_time_ = kDistantPast;
   Instant heartbeat_time_ = kDistantPast;
+  // The peer's instance as of the last report to its relays.
+  InstanceId informed_peer_id_ = 0;
   Instant listing_time_ = kDistantPast;
   Succession succession_ = Succession::kNone;
   RelayNotice notice_;
+  // As of when Presence::has_successor became true.
+  ReceptionCounts succeeded_counts_;
   PeerTracker peer_{context_};
   FlowReceiver receiver_{context_};
   StatusMonitor status_{peer_, receiver_.get_monitor(), receiver_.get_proof_monitor()};

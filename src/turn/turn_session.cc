@@ -32,6 +32,7 @@ constexpr Duration kMinStallDuration = 300ms;
 constexpr Duration kMaxCloseDuration = 1s;
 // Several times the usual size. A notice with a larger check might not fit a message of the trunk.
 constexpr size_t kMaxCheckSize = 1024;
+constexpr uint8_t kDtlsHandshakeType = 22;
 
 size_t find_relay_index(const Worker& worker, const TurnTerms& terms) {
   return std::ranges::find(terms.relays, worker.shared.config.self.id) - terms.relays.begin();
@@ -73,6 +74,8 @@ TurnAllocation& TurnSession::add_allocation(const NetworkPath& path, bool is_ipv
       next_allocation_index_++ % (is_stream ? RelayedAddresses::kFirstTlsIndex : kMaxAllocationsPerSession);
   for (size_t index = first_index + offset; address.port == 0 || std::ranges::any_of(allocations_, has_port); ++index)
     address.port = addresses_.get_allocation_port(is_stream, relay_index_, index % kMaxAllocationsPerSession);
+  // A restarted relay must not repeat all its ports, because a new port of the peer shows its ICE restart.
+  if (next_allocation_index_ == 1) next_allocation_index_ += worker_.random() % kMaxAllocationsPerSession;
   release_time_ = leave_time_ = kNever;
   return allocations_.emplace_back(*this, path, address, worker_.now);
 }
@@ -110,6 +113,7 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
   if (release_time_ != kNever && (is_media || now - release_time_ > kMaxCloseDuration)) release_time_ = kNever;
   if (!is_stun(payload)) {
     pairs_.record_data({&allocation, peer});
+    data_time_ = arrival_time;
     if (is_rtp_or_rtcp(payload)) periodic_payload_time_ = now;
     if (state_ != State::kServing) enter_state(State::kServing);
   } else if (!receive_stun({&allocation, peer}, payload)) {
@@ -179,6 +183,8 @@ void TurnSession::handle_notice(ServingNotice notice) {
     return;
   }
   unanswered_check_time_ = kNever;
+  // A client that has moved may go on checking the pairs of this relay.
+  const bool has_only_checks = has_successor() && worker_.now - data_time_ > kActivityTime;
   if (!notice.peer_relays.empty()) {
     grant_.terms.peer_relays = notice.peer_relays;
     has_peer_hint_ = state_ != State::kStandby;
@@ -189,12 +195,14 @@ void TurnSession::handle_notice(ServingNotice notice) {
     if (const auto check = decode_ice_message(peer_check_); check && notice.is_steered) pairs_.adopt_generation(*check);
     if (notice.requests_takeover && (notice.is_stopping || !worker_.should_move_callers()))
       next_state_ = State::kTakingOver;
-  } else if (!notice.requests_takeover && !is_client_active) {
+  } else if (!notice.requests_takeover && (!is_client_active || has_only_checks)) {
     next_state_ = State::kStandby;
   }
 }
 
 bool TurnSession::needs_takeover(const PacketHeader& header) {
+  // The client is still ringing.
+  if (pairs_.get_data_pair().allocation == nullptr && !pairs_.has_ice()) return false;
   // The client is lost or not connected yet, and its next check decides.
   if (pairs_.has_ice() && peer_check_.empty()) return false;
   // Only a steered ICE client follows an offer. The sibling may yet deliver to any other.
@@ -234,6 +242,7 @@ void TurnSession::enter_state(State state) {
   }
   if (caller_ != nullptr)
     has_moved ? caller_->detach_moved_caller(sibling_.get_start_time()) : caller_->detach_caller(false);
+  inherited_username_ = decode_stun(peer_check_).value_or(StunMessage{}).username.value_or("");
   using enum ProxyCaller::Succession;
   const bool is_handover = sibling_.is_serving() && !sibling_.detect_failure();
   caller_ = &ProxyCaller::attach_caller(worker_, grant_,
@@ -243,7 +252,7 @@ void TurnSession::enter_state(State state) {
 
 void TurnSession::update_state() {
   const Instant now = worker_.now;
-  pairs_.expire_restart(now);
+  pairs_.handle_timeouts(now);
   if (state_ == State::kStandby) {
     // No packet of the peer arrives if its relay has failed too.
     has_sibling_failed_ = pairs_.is_steered() && sibling_.confirm_failure();
@@ -255,6 +264,8 @@ void TurnSession::update_state() {
   }
   update_presence();
 }
+
+bool TurnSession::has_successor() const { return sibling_.get_start_time() > caller_->get_start_time(); }
 
 bool TurnSession::is_offer_unanswered() const {
   return state_ == State::kTakingOver && pairs_.is_steered() && payload_time_ == kDistantPast;
@@ -283,17 +294,29 @@ void TurnSession::update_presence() {
   const Duration silence_time = sends_periodically() ? kClientSilenceTime : kIdleClientSilenceTime;
   const bool is_silent =
       is_in_use && pairs_.has_ice() && worker_.now - std::max(payload_time_, resume_time_) >= silence_time;
+  // Firefox checks the standby's pairs after its relay has failed, but keeps its media on the dead one until a restart.
+  const bool has_only_checks = is_in_use && !pairs_.is_steered() &&
+                               data_time_ < caller_->get_start_time() - kDeliveryDeadline &&
+                               pairs_.is_newest_generation(inherited_username_);
   const bool is_ringing = state_ == State::kServing && worker_.now >= ringing_time_;
   // The peer seals its media for the instance whose reports it gets. Other ICE clients would not follow.
   const bool invites_peer = state_ == State::kTakingOver && (pairs_.is_steered() || !pairs_.has_ice());
   // The notices of a sibling that has taken over during a stall can follow the client's last payloads by seconds.
   const bool may_have_moved = payload_time_ < resume_time_ && worker_.now - resume_time_ < kClientSilenceTime;
+  // If the peer moves too, its old instance would return to this one, and both clients would keep their old pairs.
+  const bool is_handed_over = has_successor() && worker_.should_move_callers();
   caller_->set_presence({.is_primary = is_in_use || is_ringing || invites_peer,
-                         .sends_reports = (is_in_use && !is_silent) || invites_peer,
-                         .is_client_silent = is_silent,
+                         .sends_reports = (is_in_use && !is_silent && !is_handed_over) || invites_peer,
+                         .is_client_silent = is_silent || has_only_checks,
                          .has_client = is_in_use,
-                         .is_in_doubt = (may_have_moved && sibling_.has_relay()) || is_offer_unanswered() ||
-                                        sibling_.get_start_time() > caller_->get_start_time()});
+                         .is_in_doubt = (may_have_moved && sibling_.has_relay()) || is_offer_unanswered(),
+                         .has_successor = has_successor()});
+}
+
+// A session that lasts until the timeout ends just before it, so that the relay's last report has its record.
+bool TurnSession::must_end_for_drain() const {
+  const Duration timeout = worker_.shared.config.drain_timeout - 2 * kUpdateInterval;
+  return worker_.is_draining() && (state_ == State::kStandby || worker_.now - worker_.drain_start_time >= timeout);
 }
 
 bool TurnSession::end_session() {
@@ -319,7 +342,7 @@ std::optional<Instant> TurnSession::poll(ClientSink& sink) {
   if (caller_ == nullptr) return std::nullopt;
   detect_stall();
   poll_time_ = worker_.now;
-  if (allocations_.empty() || caller_->has_ended() || (state_ == State::kStandby && worker_.is_draining())) {
+  if (allocations_.empty() || caller_->has_ended() || must_end_for_drain()) {
     if (end_session()) return std::nullopt;
     is_queued_ = false;
     return worker_.now + kUpdateInterval;
@@ -338,6 +361,7 @@ std::optional<Instant> TurnSession::poll(ClientSink& sink) {
 
 void TurnSession::deliver_payload(Bytes payload, DatagramSink& sink) {
   if (!is_stun(payload)) {
+    if (payload[0] == kDtlsHandshakeType) pairs_.follow_newest_generation();
     has_delivered_ |= pairs_.get_data_pair().allocation != nullptr;
     return send_on_pair(pairs_.get_data_pair(), payload, sink);
   }

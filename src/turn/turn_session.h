@@ -54,8 +54,10 @@ class TurnSession final : ProxyCaller::Listener {
   // Returns false if the peer need not get payload, which is STUN.
   bool receive_stun(const IcePair& pair, Bytes payload);
   void enter_state(State state);
+  bool must_end_for_drain() const;
   // Returns false while the sibling may yet say that the client has an allocation there.
   bool end_session();
+  bool has_successor() const;
   bool is_offer_unanswered() const;
   void detect_stall();
   void update_state();
@@ -81,6 +83,8 @@ class TurnSession final : ProxyCaller::Listener {
   const RelayedAddresses addresses_;
   // Of the client's last payload that this instance has sent on.
   Instant payload_time_ = kDistantPast;
+  // Of the last that was not STUN.
+  Instant data_time_ = kDistantPast;
   Instant periodic_payload_time_ = kDistantPast;
   Instant update_time_ = kDistantPast;
   // The end of the last poll.
@@ -110,6 +114,8 @@ class TurnSession final : ProxyCaller::Listener {
   bool has_sibling_failed_ = false;
   // See ServingNotice.
   ByteVector peer_check_;
+  // That of peer_check_ when this instance started.
+  std::string inherited_username_;
   // Since when the client has sent checks to this standby while the sibling was not serving.
   Instant unanswered_check_time_ = kNever;
   Instant check_time_ = kDistantPast;

@@ -334,15 +334,23 @@ TEST_F(TurnIdleClientTest, ReceivesBetweenItsKeepalivesAndIsNotDegraded) {
 }
 
 TEST_F(TurnIdleClientTest, ReceivesOnTheAllocationOfANewConnectionAfterItsCrash) {
-  mesh_.run_for(2s);
-  TurnTestClient& successor = mesh_.add_client(1, first_.credential);
-  ASSERT_EQ(successor.allocate_address(), kNone);
-  ASSERT_EQ(successor.bind_channel(second_.relayed_address), kNone);
-  successor.send_channel_data(encode_stun({.username = "second2:first2"}));
-  second_.send_channel_data(record_);
-  mesh_.run_for(100ms);
-  ASSERT_EQ(successor.deliveries.size(), 1);
-  EXPECT_EQ(successor.deliveries[0].payload, record_);
+  // A handshake moves at once, and other data once the former allocation has been silent.
+  for (const auto& [content_type, delay] : {std::pair(22, 0ms), std::pair(23, 1200ms)}) {
+    TurnTestClient& successor = mesh_.add_client(1, first_.credential);
+    ASSERT_EQ(successor.allocate_address(), kNone);
+    ASSERT_EQ(successor.bind_channel(second_.relayed_address), kNone);
+    successor.send_channel_data(encode_stun({.username = "second:first" + std::to_string(content_type)}));
+    mesh_.run_for(delay);
+    second_.send_channel_data(ByteVector(50, content_type));
+    mesh_.run_for(100ms);
+    EXPECT_EQ(successor.deliveries.size(), 1) << content_type;
+  }
+}
+
+TEST_F(TurnIdleClientTest, SessionIsRecordedBeforeTheDrainTimesOut) {
+  mesh_.get_relay(1).begin_drain();
+  while (!mesh_.get_relay(1).is_drained()) send_media(mesh_, {&first_, &second_}, 20ms);
+  EXPECT_EQ(mesh_.get_relay(1).build_load_report().ended_calls.at(0).session.end, SessionEnd::kLost);
 }
 
 TEST_F(TurnIdleClientTest, IsReportedAfterAMissingKeepaliveAndLostAfterTwo) {

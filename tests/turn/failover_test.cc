@@ -7,6 +7,14 @@ namespace {
 
 using enum StunError;
 
+// LIFETIME is renamed to GOOG-NETWORK-INFO, which has its size.
+ByteVector make_check(const std::string& username, uint8_t transaction, uint32_t cost = 0) {
+  ByteVector check = encode_stun({.transaction_id = {transaction}, .username = username, .lifetime_s = cost});
+  check[kStunHeaderSize] = 0xc0;
+  check[kStunHeaderSize + 1] = 0x57;
+  return check;
+}
+
 // A participant with libwebrtc has allocations at relays 1 and 3. Its peer is at relay 2.
 class TurnFailoverTest : public testing::Test {
  protected:
@@ -19,14 +27,6 @@ class TurnFailoverTest : public testing::Test {
     peer_.bind_channel(primary_.relayed_address);
     peer_.send_channel_data(peer_check_);
     send_media(mesh_, {&primary_, &peer_}, 3s);
-  }
-
-  // LIFETIME is renamed to GOOG-NETWORK-INFO, which has its size.
-  static ByteVector make_check(const std::string& username, uint8_t transaction, uint32_t cost = 0) {
-    ByteVector check = encode_stun({.transaction_id = {transaction}, .username = username, .lifetime_s = cost});
-    check[kStunHeaderSize] = 0xc0;
-    check[kStunHeaderSize + 1] = 0x57;
-    return check;
   }
 
   bool has_arrived(const TurnTestClient& receiver, const ByteVector& payload) {
@@ -252,6 +252,17 @@ TEST_F(TurnFailoverTest, IceRestartOfBothAgentsSilencesTheOldPair) {
   EXPECT_EQ(find_media_source(successor), new_address);
 }
 
+TEST_F(TurnFailoverTest, ClientsCheckShowsAnIceRestartOfAPeerWithItsFormerPorts) {
+  ASSERT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  TurnTestClient& successor = add_allocation(1, primary_, credential_);
+  ASSERT_EQ(successor.bind_channel(peer_.relayed_address), kNone);
+  successor.send_channel_data(make_check("peer:own2", 3));
+  EXPECT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  successor.send_channel_data(make_check("peer2:own2", 4));
+  EXPECT_FALSE(is_check_answered(primary_, peer_.relayed_address));
+  EXPECT_TRUE(find_media_source(successor));
+}
+
 TEST_F(TurnFailoverTest, PeersCheckShowsAnIceRestartAndOneThatFailsIsUndone) {
   ASSERT_TRUE(is_check_answered(primary_, peer_.relayed_address));
   TurnTestClient& successor = add_allocation(1, primary_, credential_);
@@ -325,6 +336,17 @@ TEST_F(TurnFailoverTest, DrainIsRecordedAsAMoveAndDegradesNobody) {
   EXPECT_LT(total.longest_audio_gap_ms, 200);
 }
 
+TEST_F(TurnFailoverTest, ChecksOfAClientThatHasMovedDoNotProlongADrain) {
+  mesh_.get_relay(1).begin_drain();
+  send_media(mesh_, {&primary_, &peer_}, 200ms);
+  expect_takeover();
+  for (int round = 0; round < 8; ++round) {
+    primary_.send_channel_data(make_check("peer:own", 9));
+    send_media(mesh_, {&standby_, &peer_}, 500ms);
+  }
+  EXPECT_TRUE(mesh_.get_relay(1).is_drained());
+}
+
 TEST_F(TurnFailoverTest, PausedPrimaryReportsOnlyTheOutageBeforeTheTakeover) {
   mesh_.pause_relay(1, 5s);
   send_media(mesh_, {&peer_}, 400ms);
@@ -363,47 +385,117 @@ TEST_F(TurnFailoverTest, OnlyTheServingRelayListsTheClient) {
   }
 }
 
-TEST_F(TurnFailoverTest, ClientsThatLeaveASharedRelayTogetherReachEachOtherAtTheStandby) {
-  // By participant, at relay 1 and at relay 3.
-  std::array<std::array<TurnTestClient*, 2>, 2> clients{};
-  for (const ParticipantIndex index : {0, 1}) {
-    const TurnCredential credential = TurnMesh::make_credential(mesh_.issue_ticket(6, index, {1, 3}, {1, 3}));
-    clients[index] = {&add_allocation(1, primary_, credential), &add_allocation(3, primary_, credential)};
+// Both participants have libwebrtc, and allocations at relays 1 and 2. The parameter shifts the second one's timers.
+class TurnSharedRelayTest : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    for (const ParticipantIndex index : {0, 1}) {
+      const TurnCredential credential = TurnMesh::make_credential(mesh_.issue_ticket(6, index, {1, 2}, {1, 2}));
+      for (const RelayId relay : {1, 2}) {
+        clients_[index].push_back(&mesh_.add_client(relay, credential));
+        ASSERT_EQ(clients_[index].back()->allocate_address(), kNone);
+      }
+      mesh_.run_for(GetParam() * 1ms);
+    }
+    for (const ParticipantIndex index : {0, 1}) {
+      for (TurnTestClient* client : clients_[index]) client->bind_channel(clients_[index ^ 1][0]->relayed_address);
+    }
+    for (int round = 0; round < 2; ++round) {
+      clients_[0][0]->send_channel_data(make_check("second:first", 1));
+      clients_[1][0]->send_channel_data(make_check("first:second", 2));
+      send_media(mesh_, {clients_[0][0], clients_[1][0]}, 1500ms);
+    }
   }
-  for (const ParticipantIndex index : {0, 1}) {
-    for (TurnTestClient* client : clients[index]) client->bind_channel(clients[index ^ 1][0]->relayed_address);
+
+  // Each client answers the offer. For duration, each sends at the relay of its index.
+  void run_call(size_t first_index, size_t second_index, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      for (const auto& clients : clients_) {
+        if (!clients[1]->deliveries.empty() && answered_.insert(clients[1]).second)
+          clients[1]->send_channel_data(encode_stun({.message_class = StunClass::kSuccess}));
+      }
+      send_media(mesh_, {clients_[0][first_index], clients_[1][second_index]}, 20ms);
+    }
   }
-  for (int round = 0; round < 2; ++round) {
-    clients[0][0]->send_channel_data(make_check("second:first", 1));
-    clients[1][0]->send_channel_data(make_check("first:second", 2));
-    send_media(mesh_, {clients[0][0], clients[1][0]}, 1500ms);
-  }
+
+  TurnMesh mesh_{"aa"};
+  // By participant and relay.
+  std::array<std::vector<TurnTestClient*>, 2> clients_;
+  std::set<const TurnTestClient*> answered_;
+};
+
+TEST_P(TurnSharedRelayTest, DrainMovesBothClientsWithoutLossOrDegradation) {
   mesh_.get_relay(1).begin_drain();
-  send_media(mesh_, {clients[0][0], clients[1][0]}, 500ms);
-  // The controlling agent moves, and the controlled one follows only media on the offered pair.
-  send_media(mesh_, {clients[0][1], clients[1][0]}, 1s);
-  const ByteVector packet = make_rtp_packet(TurnMesh::kAudioType, 1);
-  clients[0][1]->send_channel_data(packet);
-  EXPECT_TRUE(has_arrived(*clients[1][1], packet));
+  run_call(0, 0, 200ms);
+  // The controlling agent moves first, and the controlled one follows only media on the offered pair.
+  run_call(1, 0, 400ms);
+  const size_t packet_count = count_packets({clients_[1][1]});
+  run_call(1, 0, 200ms);
+  EXPECT_EQ(count_packets({clients_[1][1]}), packet_count + 10);
+  run_call(1, 1, 4s);
+  for (const auto& clients : clients_) {
+    EXPECT_EQ(count_packets({clients[0], clients[1]}), 390);
+    clients[1]->refresh_allocation(0);
+  }
+  for (const RelayId relay : {1, 2}) {
+    const LoadReport report = mesh_.get_relay(relay).build_load_report();
+    for (const CallerStatusChange& change : report.status_changes) EXPECT_EQ(change.reason, StatusReason::kNone);
+    // A packet that the old instance delivers can count as missed at the new one.
+    for (const CallQuality& record : report.ended_calls)
+      EXPECT_LE(record.counts.expected_packets[0] - record.counts.on_time_packets[0], 1) << relay;
+  }
 }
 
-TEST(TurnFailover, StandbyKeepsForwardingForAClientThatIsNotSteered) {
-  TurnMesh mesh("abab");
-  const TurnCredential credential = TurnMesh::make_credential(mesh.issue_ticket(5, 0, {1, 3}, {2}));
-  TurnTestClient& primary = mesh.add_client(1, credential);
-  TurnTestClient& standby = mesh.add_client(3, credential);
-  TurnTestClient& peer = mesh.add_client(2, TurnMesh::make_credential(mesh.issue_ticket(5, 1, {2}, {1, 3})));
-  for (TurnTestClient* client : {&primary, &standby, &peer}) ASSERT_EQ(client->allocate_address(), kNone);
-  for (TurnTestClient* client : {&primary, &standby}) client->bind_channel(peer.relayed_address);
-  peer.bind_channel(primary.relayed_address);
-  primary.send_channel_data(encode_stun({.username = "peer:own"}));
-  peer.send_channel_data(encode_stun({.username = "own:peer"}));
-  send_media(mesh, {&primary, &peer}, 3s);
-  mesh.pause_relay(1, 1s);
-  send_media(mesh, {&primary, &peer}, 4s);
-  EXPECT_GE(count_packets({&primary}), 300);
-  EXPECT_TRUE(standby.deliveries.empty());
-  EXPECT_TRUE(mesh.get_relay(3).build_load_report().ended_calls.empty());
+TEST_P(TurnSharedRelayTest, DrainSilencesAnOldPairWhileNeitherClientFollowsTheOffer) {
+  mesh_.get_relay(1).begin_drain();
+  run_call(0, 0, 1s);
+  const size_t packet_count = count_packets({clients_[0][1]}) + count_packets({clients_[1][1]});
+  run_call(0, 0, 1s);
+  EXPECT_GE(count_packets({clients_[0][1]}) + count_packets({clients_[1][1]}), packet_count + 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(OffsetsMs, TurnSharedRelayTest, testing::Values(0, 20, 50, 80));
+
+// A participant without libwebrtc has allocations at relays 1 and 3.
+class TurnUnsteeredClientTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (TurnTestClient* client : {&primary_, &standby_, &peer_}) ASSERT_EQ(client->allocate_address(), kNone);
+    for (TurnTestClient* client : {&primary_, &standby_}) client->bind_channel(peer_.relayed_address);
+    peer_.bind_channel(primary_.relayed_address);
+    primary_.send_channel_data(encode_stun({.username = "peer:own"}));
+    peer_.send_channel_data(encode_stun({.username = "own:peer"}));
+    send_media(mesh_, {&primary_, &peer_}, 3s);
+  }
+
+  // The client checks a pair of its standby. Returns whether that relay then has a degraded caller.
+  bool is_degraded_after_check(const std::string& username) {
+    standby_.send_channel_data(encode_stun({.username = username}));
+    send_media(mesh_, {&peer_}, 4s);
+    return mesh_.get_relay(3).get_status().degraded_caller_count > 0;
+  }
+
+  TurnMesh mesh_{"abab"};
+  const TurnCredential credential_ = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1, 3}, {2}));
+  TurnTestClient& primary_ = mesh_.add_client(1, credential_);
+  TurnTestClient& standby_ = mesh_.add_client(3, credential_);
+  TurnTestClient& peer_ = mesh_.add_client(2, TurnMesh::make_credential(mesh_.issue_ticket(5, 1, {2}, {1, 3})));
+};
+
+TEST_F(TurnUnsteeredClientTest, StandbyKeepsForwardingDuringAStall) {
+  mesh_.pause_relay(1, 1s);
+  send_media(mesh_, {&primary_, &peer_}, 4s);
+  EXPECT_GE(count_packets({&primary_}), 300);
+  EXPECT_TRUE(standby_.deliveries.empty());
+  EXPECT_TRUE(mesh_.get_relay(3).build_load_report().ended_calls.empty());
+}
+
+TEST_F(TurnUnsteeredClientTest, OnlyAnIceRestartOrDataEndsTheDegradationAfterACrash) {
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 1s);
+  EXPECT_TRUE(is_degraded_after_check("peer:own"));
+  EXPECT_TRUE(is_degraded_after_check("peer:own"));
+  EXPECT_FALSE(is_degraded_after_check("peer2:own2"));
 }
 
 // A client has allocated at both relays, and has sent nothing to its peer, an SDK.
@@ -433,6 +525,18 @@ TEST_F(TurnRingingTest, OnlyTheReleaseAtBothRelaysIsAHangUp) {
   EXPECT_EQ(mesh_.get_relay(3).get_status().primary_caller_count, 1);
   release_allocation(standby_);
   EXPECT_EQ(peer_.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+TEST_F(TurnRingingTest, NeitherParticipantHasAFalseStatus) {
+  for (int step = 0; step < 140; ++step) {
+    mesh_.run_for(100ms);
+    ASSERT_NE(peer_.client->get_status(), CallStatus::kConnected);
+  }
+  ASSERT_EQ(primary_.bind_channel(SocketAddress::parse_text("192.0.2.99:5004").value()), kNone);
+  send_media(mesh_, {&primary_}, 3s);
+  EXPECT_EQ(peer_.client->get_status(), CallStatus::kConnected);
+  for (const RelayId relay : {1, 2, 3})
+    EXPECT_TRUE(mesh_.get_relay(relay).build_load_report().status_changes.empty()) << relay;
 }
 
 TEST_F(TurnRingingTest, SimultaneousReleasesAreAHangUp) {
