@@ -24,6 +24,7 @@ for the healthy nodes too. And a node stored adopted positions only if they chan
 
 **What failed.** The first version took every late status change of a forgotten call for a loss. A relay repeats records to a new leader
 if the former one lacked them, so seeds of `RecordModelTest` gave a gap although one node had no fault. Repeats are now told by their numbers.
+It also gave a gap when a neighbour reached an expired relay just before its first report (`RecordCoverageTest`).
 
 **Left.** A crashed relay's last half second, and everything since the cut if it had no trunk either: no process survives that knows of them.
 

@@ -226,9 +226,9 @@ void RecordCoverage::poll_streams(Instant now, const RelayRegistry& registry) {
       const Instant reachable_time = registry.get_reachable_time(relay);
       if (reachable_time > stream.report_time + kMaxReachabilityDelay)
         stream.unreported_time = std::min(stream.unreported_time, reachable_time);
-      // The relay has left the directory without reporting again.
-      if (registry.find_relay(relay) == nullptr && std::exchange(stream.unreported_time, kNever) != kNever &&
-          !stream.is_closed) {
+      // The relay has left the directory without reporting again. One that is reachable may be returning.
+      if (registry.find_relay(relay) == nullptr && now - reachable_time > kMaxReachabilityDelay &&
+          std::exchange(stream.unreported_time, kNever) != kNever && !stream.is_closed) {
         stream.report_time = now;
         ++loss_count_;
       }

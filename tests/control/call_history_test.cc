@@ -291,6 +291,22 @@ TEST_F(CallHistoryTest, FollowerExcludesSessionsOnlyOfCallsThatWereAdmittedAfter
   for (const CallHistory& call : calls) EXPECT_EQ(call.is_complete, *call.record == followed_call);
 }
 
+TEST(RecordCoverageTest, ExpiredRelayThatIsReachedAgainIsALossOnlyIfItEndsWithoutReporting) {
+  Instant now{1h};
+  RelayRegistry registry;
+  RecordCoverage coverage(now);
+  const LoadReport report{.contact = {1}};
+  registry.record_report(now, report, 0);
+  coverage.add_report(now, report, registry);
+  registry.remove_relay(1);
+  now += 20min;
+  registry.record_report(now, {.contact = {2}, .links = {{.neighbour = 1, .usable = true}}}, 0);
+  coverage.poll_streams(now, registry);
+  EXPECT_EQ(coverage.get_loss_count(), 0);
+  coverage.poll_streams(now + 5s, registry);
+  EXPECT_EQ(coverage.get_loss_count(), 1);
+}
+
 // Each call fails over, as in a restart of the fleet.
 TEST(CallHistoryTableTest, TableHoldsEveryAdmittedCallAndCountsAnOverflow) {
   constexpr size_t kMaxCalls = 10'000;
