@@ -24,6 +24,11 @@ AudioReceiver::AudioReceiver() : decoder_(opus_decoder_create(kSampleRate, 1, nu
 
 void AudioReceiver::insert_packet(Duration now, MediaPacket packet) {
   const std::lock_guard lock(mutex_);
+  if (clock_change_.detect_change(now - packet.header.capture_time)) {
+    packets_.clear();
+    transit_peaks_.clear();
+    last_capture_time_.reset();
+  }
   update_target_delay(now, now - packet.header.capture_time);
   if (packet.header.capture_time <= last_capture_time_) return;
   packets_.emplace(packet.header.capture_time, std::move(packet.payload));

@@ -48,6 +48,7 @@ class AudioReceiver {
   std::map<Duration, ByteVector> packets_;
   // The longest transit time of each recent interval, by the interval's index.
   std::map<int64_t, Duration> transit_peaks_;
+  ClockChangeDetector clock_change_;
   std::optional<Duration> target_delay_;
   std::optional<Duration> last_capture_time_;
   Duration concealed_since_last_packet_{};

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 namespace softphone {
@@ -32,6 +33,22 @@ struct Picture {
   unsigned width = 0;
   unsigned height = 0;
   ByteVector pixels;
+};
+
+// Notices that the sender's clock has changed, as when the peer continues the call on another device.
+class ClockChangeDetector {
+ public:
+  // transit_time is a packet's arrival time minus its capture time.
+  bool detect_change(Duration transit_time) {
+    const std::optional<Duration> previous = std::exchange(transit_time_, transit_time);
+    return previous && std::chrono::abs(transit_time - *previous) > kMaxTransitChange;
+  }
+
+ private:
+  // The SDK delivers nothing that is older than 400 ms.
+  static constexpr Duration kMaxTransitChange = 500ms;
+
+  std::optional<Duration> transit_time_;
 };
 
 struct PacketHeader {

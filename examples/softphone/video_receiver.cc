@@ -43,6 +43,10 @@ VideoReceiver::VideoReceiver() {
 
 void VideoReceiver::insert_packet(Duration now, MediaPacket packet) {
   const std::lock_guard lock(mutex_);
+  if (clock_change_.detect_change(now - packet.header.capture_time)) {
+    frames_.clear();
+    last_capture_time_.reset();
+  }
   if (packet.header.capture_time <= last_capture_time_) return;
   Frame& frame = frames_.try_emplace(packet.header.capture_time, Frame{packet.header, now, {}}).first->second;
   frame.payloads.emplace(packet.header.packet_index, std::move(packet.payload));

@@ -57,6 +57,7 @@ class VideoReceiver {
   std::mutex mutex_;
   // By capture time.
   std::map<Duration, Frame> frames_;
+  ClockChangeDetector clock_change_;
   std::optional<Duration> last_capture_time_;
   // Of the last frames, oldest first.
   std::deque<Duration> render_times_;

@@ -145,6 +145,31 @@ TEST(SoftphoneVideo, LostFrameFreezesUntilTheRequestedKeyFrame) {
   EXPECT_EQ(statistics.frozen_time, 11 * kVideoFrameDuration);
 }
 
+TEST(SoftphoneClock, PlayoutContinuesAfterTheSendersClockChanges) {
+  for (const Duration offset : {3s, -20s}) {
+    AudioSender audio_sender;
+    VideoSender video_sender(160, 96);
+    AudioReceiver audio_receiver;
+    VideoReceiver video_receiver;
+    for (Duration now{}; now < 4s; now += kAudioFrameDuration) {
+      const Duration capture_time = 1h + now + (now >= 2s ? offset : 0s);
+      audio_receiver.insert_packet(now,
+                                   decode_packet(audio_sender.encode_frame(make_tone(), capture_time, 40)).value());
+      Picture picture = make_picture(now);
+      if (now == 2s) video_sender.request_key_frame();
+      for (const ByteVector& packet : video_sender.encode_picture(picture, capture_time, 1000).packets)
+        video_receiver.insert_packet(now, decode_packet(packet).value());
+      for (const Duration time : {now, now + kPlayoutInterval}) audio_receiver.read_samples(time);
+      video_receiver.render_due_frames(now, audio_receiver.get_target_delay());
+      if (now != 3s) continue;
+      audio_receiver.take_statistics();
+      video_receiver.take_statistics();
+    }
+    EXPECT_GE(audio_receiver.take_statistics().played_packet_count, 48);
+    EXPECT_GE(video_receiver.take_statistics().decoded_frame_count, 25);
+  }
+}
+
 TEST(SoftphonePackets, ReceiversSurviveMutatedPackets) {
   wovenline::Random random(1);
   AudioSender audio_sender;
