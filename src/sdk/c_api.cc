@@ -185,7 +185,8 @@ wovenline_result wovenline_open_call(const wovenline_options* options, wovenline
 }
 
 void wovenline_close_call(wovenline_call* call, wovenline_statistics* quality_record) {
-  if (call == nullptr) return;
+  // The parent still uses the sockets of an inherited call, whose thread and mutex stayed behind.
+  if (call == nullptr || call->driver->is_inherited()) return;
   catch_errors([&] {
     const wovenline_statistics statistics = call->driver->close_call();
     if (quality_record != nullptr) copy_statistics(statistics, quality_record);

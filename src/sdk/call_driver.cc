@@ -35,9 +35,18 @@ static_assert(WOVENLINE_STATUS_UNREACHABLE == static_cast<int>(CallStatus::kUnre
 thread_local CallDriver* thread_driver = nullptr;
 
 // Never freed, because static objects may close calls.
+std::mutex* join_mutex = nullptr;
+
+void create_join_mutex() { join_mutex = new std::mutex; }
+
 std::mutex& get_join_mutex() {
-  static auto* const mutex = new std::mutex;
-  return *mutex;
+  static std::once_flag initialization;
+  std::call_once(initialization, [] {
+    create_join_mutex();
+    // Another thread may hold the mutex at a fork.
+    add_fork_handler(create_join_mutex);
+  });
+  return *join_mutex;
 }
 
 class DiscardingSink final : public DatagramSink {
@@ -340,6 +349,7 @@ Duration CallDriver::get_timeout() {
 }
 
 void CallDriver::process_io() {
+  if (!has_own_thread()) process_id_ = get_process_id();
   processing_thread_ = std::this_thread::get_id();
   const ScopeExit leave_processing([this] { processing_thread_ = std::thread::id(); });
   std::unique_lock lock(mutex_);

@@ -9,6 +9,7 @@
 
 #include "client/client.h"
 #include "link/rate/recent_minimum.h"
+#include "net/platform/thread.h"
 #include "sdk/call_sockets.h"
 #include "sdk/instance_registration.h"
 #include "sdk/openssl_user.h"
@@ -42,6 +43,8 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
   wovenline_state get_state();
   wovenline_statistics get_statistics();
 
+  // Whether this process has got the call through fork, and has not run its process_io.
+  bool is_inherited() const { return process_id_ != get_process_id(); }
   bool has_own_thread() const { return wake_timer_.has_value(); }
   bool is_in_callback() const { return processing_thread_.load() == std::this_thread::get_id(); }
   int get_fd() const { return sockets_.get_fd(); }
@@ -76,6 +79,7 @@ class CallDriver : public std::enable_shared_from_this<CallDriver> {
 
   const wovenline_options options_;
   const Instant start_time_;
+  std::atomic<int> process_id_ = get_process_id();
   std::mutex mutex_;
   OpenSslUser openssl_user_{mutex_};
   SystemEntropy entropy_;

@@ -18,9 +18,18 @@ struct UserRegistry {
 };
 
 // Never freed, because static objects may close calls.
+UserRegistry* user_registry = nullptr;
+
+void create_user_registry() { user_registry = new UserRegistry; }
+
 UserRegistry& get_registry() {
-  static auto* const registry = new UserRegistry;
-  return *registry;
+  static std::once_flag initialization;
+  std::call_once(initialization, [] {
+    create_user_registry();
+    // In a child process, no thread would unlock the mutex of the registry or of an inherited call.
+    add_fork_handler(create_user_registry);
+  });
+  return *user_registry;
 }
 
 // The priority precedes the application's static objects in a static link too.
@@ -28,7 +37,7 @@ UserRegistry& get_registry() {
 
 }  // namespace
 
-OpenSslUser::OpenSslUser(std::mutex& mutex) : mutex_(mutex), process_id_(get_process_id()) {
+OpenSslUser::OpenSslUser(std::mutex& mutex) : mutex_(mutex) {
   [[maybe_unused]] static const int registration_result = OPENSSL_atexit(handle_cleanup);
   const std::scoped_lock lock(get_registry().mutex);
   get_registry().users.insert(this);
@@ -45,8 +54,6 @@ void OpenSslUser::handle_cleanup() {
   is_cleaned_up = true;
   const std::scoped_lock lock(get_registry().mutex);
   for (const OpenSslUser* user : get_registry().users) {
-    // After a fork, no thread would unlock the mutex of an inherited call.
-    if (user->process_id_ != get_process_id()) continue;
     const std::scoped_lock user_lock(user->mutex_);
   }
 }

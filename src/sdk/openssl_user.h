@@ -21,7 +21,6 @@ class OpenSslUser {
   static void handle_cleanup();
 
   std::mutex& mutex_;
-  const int process_id_;
 };
 
 }  // namespace wovenline

@@ -1,10 +1,12 @@
 // Closing a call from other calls' callbacks, and during the exit of the process.
 #include <gmock/gmock.h>
 #include <openssl/crypto.h>
+#include <sys/wait.h>
 
 #include <latch>
 
 #include "net/udp_socket.h"
+#include "sdk/openssl_user.h"
 #include "sdk/recording_caller.h"
 #include "sdk/test_mesh.h"
 
@@ -137,6 +139,41 @@ INSTANTIATE_TEST_SUITE_P(LoopAndCleanup, ProcessExitTest, testing::Combine(testi
 TEST(ProcessExitAfterCloseTest, StaticObjectMayCloseAConnectedCall) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(exit_with_connected_call_after_a_close(), testing::ExitedWithCode(0), "");
+}
+
+// Returns false if action does not return within 10 s.
+bool run_in_child_process(const std::function<void()>& action) {
+  const pid_t child_id = fork();
+  if (child_id == 0) {
+    alarm(10);
+    action();
+    _exit(0);
+  }
+  int status = -1;
+  return waitpid(child_id, &status, 0) == child_id && status == 0;
+}
+
+TEST(ForkTest, ChildIsNotBlockedByAThreadThatRegistersCalls) {
+  const auto register_call = [] {
+    std::mutex mutex;
+    const OpenSslUser user(mutex);
+  };
+  register_call();
+  const std::jthread thread([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) register_call();
+  });
+  for (int index = 0; index < 200; ++index) ASSERT_TRUE(run_in_child_process(register_call)) << index;
+}
+
+TEST(ForkTest, CloseOfAnInheritedCallLeavesTheParentsCallRunning) {
+  TestMesh mesh{{TestRelayOptions{}}};
+  const std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {0}}});
+  RecordingCaller caller(tickets[0]);
+  RecordingCaller peer(tickets[1]);
+  ASSERT_TRUE(caller.exchange_audio(peer));
+  ASSERT_TRUE(run_in_child_process([&] { caller.call.close_call(); }));
+  EXPECT_TRUE(caller.exchange_audio(peer));
+  EXPECT_FALSE(peer.has_event([](const auto& event) { return event.state.reason == WOVENLINE_REASON_CALL_ENDED; }));
 }
 
 }  // namespace
