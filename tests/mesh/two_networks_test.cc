@@ -57,6 +57,22 @@ TEST_F(TwoNetworksTest, MeteredNetworkHasAtMostOneExchangeIn15Seconds) {
   EXPECT_EQ(count_lost_packets(Layer::kAudio, 2s), 0);
 }
 
+TEST(DormantNetworkTest, SevenNetworksKeepTheirLinks) {
+  MemoryMesh mesh{std::vector<RelayConfig>(2)};
+  const auto [caller, peer] = mesh.add_call(5);
+  for (NetworkId id = 1; id < 7; ++id) caller.client->set_network(id, {});
+  mesh.run_for(5s);
+  int hello_count = 0;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    ByteReader reader(datagram.bytes);
+    const std::optional<DatagramHeader> header = read_datagram_header(reader);
+    hello_count += header && header->type == DatagramType::kCallerHello ? 1 : 0;
+    return true;
+  };
+  mesh.run_for(30s);
+  EXPECT_EQ(hello_count, 0);
+}
+
 TEST(DormantNetworkTest, LostHelloIsRepeatedWhileTheRadioIsAwake) {
   MemoryMesh mesh{std::vector<RelayConfig>(1)};
   MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {1}));

@@ -6,8 +6,8 @@
 namespace wovenline {
 namespace {
 
-// Two networks, each with both IP families and TLS. A further link closes the one that has been silent the longest.
-constexpr size_t kMaxLinkCount = 6;
+// The SDK's eight networks, each with UDP and TLS. A further link closes the one that has been silent the longest.
+constexpr size_t kMaxLinkCount = 16;
 // A caller sends about 10 control messages in its first second and 1 or 2 a second afterwards.
 constexpr double kMaxControlMessagesPerSecond = 30;
 
