@@ -18,8 +18,7 @@ class AudioGapMeter {
     const Duration send_span = send_time - last_->send_time;
     const int64_t packet_count = index - last_->index;
     record_gap(now - last_->time - (packet_count > 0 ? get_pause(send_span, packet_count) : 0us));
-    if (packet_count == 1 && send_span <= kMaxAudioInterval)
-      interval_ += (send_span - interval_) / kIntervalSampleCount;
+    if (packet_count == 1 && send_span <= kMaxAudioInterval) record_interval(send_span);
     last_ = packet_count > 0 ? Delivery{now, send_time, index} : Delivery{now, last_->send_time, last_->index};
   }
 
@@ -45,6 +44,15 @@ class AudioGapMeter {
   // Averages over the bursts of a sender that hands over several packets at once.
   static constexpr int kIntervalSampleCount = 16;
 
+  void record_interval(Duration send_span) {
+    interval_ += (send_span - interval_) / kIntervalSampleCount;
+    if (sample_count_ == kIntervalSampleCount) return;
+    // The first samples replace the assumed interval at once, but do not shorten it, because they may be one burst.
+    first_sample_sum_ += send_span;
+    const Duration mean = first_sample_sum_ / ++sample_count_;
+    if (mean > kAssumedAudioInterval) interval_ = mean;
+  }
+
   // The part of span that packet_count packets do not fill, if it exceeds a quarter's error of interval_.
   Duration get_pause(Duration span, int64_t packet_count) const {
     const Duration audio_duration = packet_count * interval_;
@@ -53,6 +61,8 @@ class AudioGapMeter {
 
   std::optional<Delivery> last_;
   Duration interval_ = kAssumedAudioInterval;
+  int sample_count_ = 0;
+  Duration first_sample_sum_{};
   Duration longest_gap_{};
 };
 

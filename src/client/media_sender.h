@@ -42,6 +42,8 @@ class MediaSender {
   const SendTarget& get_target() const { return target_; }
   Policer& get_policer() { return policer_; }
   Instant get_last_audio_time() const { return last_audio_time_; }
+  // Unlike that, it includes dropped packets.
+  Instant get_audio_offer_time() const { return audio_offer_time_; }
   LayerRates get_enabled_rates() const;
   bool has_adaptive_encoder() const { return allocator_.has_adaptive_encoder(); }
   bool is_audio_stopped() const;
@@ -78,6 +80,7 @@ class MediaSender {
   uint8_t video_expiry_counter_ = 0;
   bool has_sent_since_poll_ = false;
   Instant last_audio_time_ = kDistantPast;
+  Instant audio_offer_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

@@ -72,6 +72,7 @@ void ReceptionMonitor::finish_instance(Instant now) {
   const Instant end_time = std::min(now, end_time_);
   gaps_.record_gap(get_longest_gap(end_time));
   missing_audio_.forget_indexes();
+  silence_.reset();
   if (end_time_ != kNever) decoder_.stop_video(end_time_);
   decoder_.restart_layers();
   for (size_t index = 0; index < kLayerCount; ++index) {
@@ -116,11 +117,17 @@ void ReceptionMonitor::record_progress(Instant now, Instant send_time, Layer lay
   const PacketIndex index = instances_.back().counters.get_highest_index(layer).value_or(0);
   const int64_t advance = index - previous_index.value_or(index);
   const Instant previous_send_time = std::min(rates_[to_index(layer)].get_update_time(), send_time);
+  if (layer == Layer::kAudio && previous_index && first_unconfirmed_window_index_ < bad_window_end_index_ &&
+      get_window_index(send_time) >= judged_window_count_) {
+    silence_ = {.first_window_index = std::max(first_unconfirmed_window_index_, bad_window_start_index_),
+                .end_window_index = judged_window_count_,
+                .last_packet_index = index,
+                .missed_count = advance,
+                .min_bad_count = static_cast<int64_t>(get_max_loss_count(now)) + 1};
+    review_silence();
+  }
   rates_[to_index(layer)].add_packets(send_time, advance);
   if (layer != Layer::kAudio) return;
-  // The peer had paused during the silence for which these windows were judged.
-  if (advance == 0 && previous_index && get_window_index(send_time) >= judged_window_count_)
-    withdraw_bad_windows(first_unconfirmed_window_index_);
   if (advance > 0 || !previous_index) first_unconfirmed_window_index_ = judged_window_count_;
   const bool is_slow = now - send_time > kMaxTimelyAge;
   slow_start_time_ = is_slow ? std::min(slow_start_time_, now) : kNever;
@@ -135,6 +142,11 @@ void ReceptionMonitor::record_progress(Instant now, Instant send_time, Layer lay
   has_slow_set_up_ |= !delivered_audio_index_;
   for (int64_t age = std::min(advance, AudioLossWindow::kCapacity) - 1; age >= 0; --age)
     missing_audio_.add_packet({index - age, previous_send_time, send_time - age * kMinAudioInterval, now});
+}
+
+// The peer had paused during part of the silence, if too few packets are missing to make all its windows bad.
+void ReceptionMonitor::review_silence() {
+  withdraw_bad_windows(silence_->first_window_index + silence_->missed_count / silence_->min_bad_count);
 }
 
 // The peer's packets before the contact are taken to be spread evenly over its uptime.
@@ -181,6 +193,11 @@ void ReceptionMonitor::record_delivery(Instant now, const MediaPacketInfo& packe
   missing_audio_.remove_packets([&](const MissingPacket& missing) { return missing.index == index; });
   gaps_.record_delivery(now, packet.send_time, index);
   delivered_audio_index_ = index;
+  if (silence_ && silence_->end_window_index != judged_window_count_) silence_.reset();
+  if (silence_ && index <= silence_->last_packet_index && silence_->missed_count > 0) {
+    --silence_->missed_count;
+    review_silence();
+  }
 }
 
 void ReceptionMonitor::revoke_delivery(const MediaPacketInfo& packet) {

@@ -66,10 +66,22 @@ class ReceptionMonitor {
     bool has_report = false;
   };
 
+  // A silence that has ended, whose windows were judged bad by the estimate.
+  struct Silence {
+    int64_t first_window_index = 0;
+    int64_t end_window_index = 0;
+    // The audio packets that its end has revealed, less those that have arrived since.
+    PacketIndex last_packet_index = 0;
+    int64_t missed_count = 0;
+    // The fewest missed packets of a bad window.
+    int64_t min_bad_count = 1;
+  };
+
   ReceptionCounters& find_or_add_counters(InstanceId id);
   void finish_instance(Instant now);
   // Follows new evidence of layer, before which previous_index was its highest.
   void record_progress(Instant now, Instant send_time, Layer layer, std::optional<PacketIndex> previous_index);
+  void review_silence();
   void estimate_loss_before_contact();
   void add_outage(Instant end_time, Duration duration, ReceptionCounts& counts) const;
   bool has_peer_own_set_up() const;
@@ -106,8 +118,9 @@ class ReceptionMonitor {
   int64_t bad_window_end_index_ = 0;
   // From this one on, they are bad only by an estimate.
   int64_t first_unconfirmed_window_index_ = 0;
+  std::optional<Silence> silence_;
   // The first slow arrival since the last timely one, and the last.
-  Instant slow_start_time_ = kDistantPast;
+  Instant slow_start_time_ = kNever;
   Instant slow_arrival_time_ = kDistantPast;
 };
 

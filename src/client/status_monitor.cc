@@ -30,8 +30,21 @@ bool StatusMonitor::update_status(Instant now, const AccessView& access, std::op
       end_reason ? StatusWithReason{CallStatus::kUnreachable, *end_reason} : compute_status(access);
   if (get_status() == CallStatus::kConnected && status.first == CallStatus::kUnreachable) outage_start_time_ = now;
   if (end_reason || status.first == CallStatus::kDegraded) outage_start_time_ = kDistantPast;
-  if (status.first == CallStatus::kConnected && now - outage_start_time_ < kLossDecisionDelay) return false;
+  const bool is_undecided = awaits_peer_verdict(now, access, status) || now - outage_start_time_ < kLossDecisionDelay;
+  if (status.first == CallStatus::kConnected && is_undecided) return false;
   return std::exchange(status_, status) != status;
+}
+
+bool StatusMonitor::awaits_peer_verdict(Instant now, const AccessView& access, const StatusWithReason& status) {
+  const bool is_unreachable = status.first == CallStatus::kUnreachable;
+  // Audio that a ringing caller sends through a working relay is no loss.
+  const bool is_outage = is_unreachable && (peer_.has_received_from_peer() || access.notice == nullptr);
+  if (is_outage && now - access.audio_offer_time < kUnreachableTimeout) exposed_audio_time_ = now;
+  if (status.first == CallStatus::kDegraded || peer_.get_report().closed) exposed_audio_time_ = kDistantPast;
+  // PeerTracker::get_peer_reception excuses the first reports after a contact.
+  if (is_unreachable || peer_.get_report().reception != Reception::kGood) bad_reception_time_ = now;
+  return get_status() == CallStatus::kUnreachable && now - exposed_audio_time_ < kLossLifetime &&
+         now - bad_reception_time_ < kDeliveryDeadline + kLossDecisionDelay;
 }
 
 void StatusMonitor::update_reception(Instant now) {

@@ -12,6 +12,8 @@ struct AccessView {
   // The last notice of the primary. Null without a primary or a healthy relay.
   const RelayNotice* notice = nullptr;
   Duration uplink_cost{};
+  // When the application last offered audio.
+  Instant audio_offer_time = kDistantPast;
 };
 
 class StatusMonitor {
@@ -34,6 +36,8 @@ class StatusMonitor {
   using StatusWithReason = std::pair<CallStatus, StatusReason>;
 
   void update_reception(Instant now);
+  // Whether the peer may not have judged the audio that this caller offered during its last outage.
+  bool awaits_peer_verdict(Instant now, const AccessView& access, const StatusWithReason& status);
   StatusWithReason compute_status(const AccessView& access) const;
   bool is_send_path_too_slow(const AccessView& access) const;
 
@@ -47,6 +51,10 @@ class StatusMonitor {
   Instant slow_path_time_ = kDistantPast;
   // When a connected call last became unreachable.
   Instant outage_start_time_ = kDistantPast;
+  // When this caller last offered audio during an outage.
+  Instant exposed_audio_time_ = kDistantPast;
+  // When either caller last had no good reception.
+  Instant bad_reception_time_ = kDistantPast;
   Instant update_time_ = kNever;
 };
 

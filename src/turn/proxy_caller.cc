@@ -170,6 +170,8 @@ bool ProxyCaller::send_compressed_packet(Packet& packet, const MessageOptions& /
     peer_.record_duplicate(packet.header);
   } else if (const std::optional<PacketArrival> arrival = receiver_.receive_packet(packet)) {
     if (packet.header.stream != Stream::kData) peer_.record_arrival(packet.header, *arrival);
+    if (!arrival->data.empty())
+      messages_.receive_payload(context_.now, packet.header.epoch, context_.instance.id, arrival->data);
     listener_->request_poll();
   }
   return true;
@@ -250,6 +252,10 @@ void ProxyCaller::update_shaper() {
 
 Instant ProxyCaller::poll() {
   const Instant now = context_.now = worker_.now;
+  if (const std::optional<DataPacket> refusal = messages_.poll_packet(now)) {
+    MessageBuffer buffer;
+    seal_and_send(now, Stream::kData, encode_message(*refusal, buffer));
+  }
   skip_video(shaper_.drop_expired(now));
   while (const auto packet = shaper_.pop_packet(now))
     seal_and_send(packet->arrival_time, Stream::kVideo0, packet->payload);

@@ -2,6 +2,7 @@
 // of an ordinary CallerSession, which polices, routes and records it.
 #pragma once
 
+#include "client/messages/message_channel.h"
 #include "client/status_monitor.h"
 #include "flow/bundle_classifier.h"
 #include "relay/callers/caller_link.h"
@@ -123,6 +124,8 @@ class ProxyCaller final : public CallerLink {
   RelayNotice notice_;
   // As of when Presence::has_successor became true.
   ReceptionCounts succeeded_counts_;
+  // A TURN client takes no messages.
+  MessageChannel messages_{/*accepts_messages=*/false};
   PeerTracker peer_{context_};
   FlowReceiver receiver_{context_};
   StatusMonitor status_{peer_, receiver_.get_monitor(), receiver_.get_proof_monitor()};

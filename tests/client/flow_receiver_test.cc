@@ -128,6 +128,24 @@ TEST_F(FlowReceiverTest, LossIsCountedAfterAnEarlierEpochArrivesOutOfOrder) {
   EXPECT_TRUE(receiver.get_monitor().is_audio_degraded(context.now));
 }
 
+TEST(ReceptionMonitorTest, OneSlowFirstArrivalIsNoSlowPath) {
+  ReceptionMonitor monitor(Instant{});
+  monitor.select_instance(Instant{5s}, 1, Instant{});
+  monitor.record_packet(Instant{5s}, Instant{4610ms}, Layer::kAudio, 1);
+  EXPECT_FALSE(monitor.is_path_too_slow(Instant{5s}));
+}
+
+TEST(ReceptionMonitorTest, GapExpiresForAReceiverThatRequestsNoKeyFrames) {
+  ReceptionMonitor monitor(Instant{});
+  monitor.select_instance(Instant{}, 1, Instant{});
+  for (uint16_t sequence = 1; sequence < 250; sequence += sequence == 50 ? 2 : 1) {
+    const Instant now{sequence * 20ms};
+    monitor.record_packet(now, now, Layer::kVideo0, sequence);
+    monitor.record_delivery(now, {Layer::kVideo0, sequence, now, 1, {.starts_key_frame = sequence == 1}});
+  }
+  EXPECT_EQ(monitor.get_counts(Instant{5s}).video_freeze_ms, 0);
+}
+
 TEST(DuplicateFilterTest, AgreesWithASetAcrossWrapsReorderingAndOutages) {
   Random random(1);
   DuplicateFilter filter;

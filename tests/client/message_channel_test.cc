@@ -88,6 +88,31 @@ TEST_F(MessageChannelTest, QueueAndRateAreBounded) {
   EXPECT_FALSE(sender.queue_message(ByteVector(1)));
 }
 
+TEST_F(MessageChannelTest, LargestMessageIsFastAfterAnOutage) {
+  for (const auto& [outage, idle_time] : {std::pair{3s, 0s}, {1s, 30s}}) {
+    loss_fraction = 1;
+    sender.queue_message(ByteVector(20));
+    run_for(outage);
+    loss_fraction = 0;
+    run_for(idle_time + 1s);
+    results.clear();
+    sender.queue_message(ByteVector(kMaxDataMessageSize));
+    run_for(4s);
+    EXPECT_EQ(results.size(), 1) << outage.count();
+  }
+}
+
+TEST_F(MessageChannelTest, JitterDoesNotHoldTheRateAtItsMinimum) {
+  max_delay = 60ms;
+  for (int index = 0; index < 20; ++index) {
+    sender.queue_message(ByteVector(kMaxDataMessageSize));
+    // The least rate takes 20 s.
+    run_for(16s);
+    ASSERT_EQ(results.size(), index + 1);
+    run_for(15s);
+  }
+}
+
 TEST_F(MessageChannelTest, DeliveryIsConfirmedOnlyAfterTheApplicationHasTheMessageEvenIfThatConfirmationIsLost) {
   is_reading = false;
   sender.queue_message(ByteVector{7});

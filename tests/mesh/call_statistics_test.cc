@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "client/audio_gap_meter.h"
 #include "mesh/memory_mesh.h"
 #include "support/expected_failure.h"
 
@@ -316,6 +317,34 @@ TEST_F(CallStatisticsTest, PauseIsNoGapIfItsNextPacketIsOvertaken) {
     mesh.run_for(508ms);
   }
   EXPECT_LT(to_milliseconds(receiver.client->get_statistics().longest_audio_gap), 100);
+}
+
+TEST(SuspendedSenderTest, CausesNoBadWindowIfAllItsAudioArrives) {
+  MemoryMesh mesh{{{}, {}}};
+  const auto [sender, receiver] = mesh.add_call(5);
+  mesh.run_for(6s);
+  std::unique_ptr<Client> suspended_client = std::move(sender.client);
+  mesh.run_for(8s);
+  sender.client = std::move(suspended_client);
+  mesh.send_frame(sender, Layer::kAudio, 1, 120);
+  mesh.run_for(8s);
+  mesh.close_caller(receiver);
+  mesh.run_for(100ms);
+  const ReceptionCounts counts = mesh.get_relay(2).build_load_report().ended_calls.back().counts;
+  ASSERT_EQ(counts.expected_packets[0], counts.on_time_packets[0]);
+  EXPECT_EQ(counts.bad_window_count, 0);
+}
+
+TEST(AudioGapMeterTest, OutageSoonAfterTheFirstLongFramesCountsWhole) {
+  for (const Duration interval : {10ms, 40ms, 60ms, 120ms}) {
+    AudioGapMeter meter;
+    const auto deliver_packet = [&](PacketIndex index) {
+      meter.record_delivery(Instant{} + index * interval, Instant{} + index * interval, index);
+    };
+    for (const PacketIndex index : {0, 1, 2}) deliver_packet(index);
+    deliver_packet(2 + 6s / interval);
+    EXPECT_EQ(meter.get_longest_gap(Instant{}, 0), 6s);
+  }
 }
 
 }  // namespace

@@ -185,5 +185,24 @@ INSTANTIATE_TEST_SUITE_P(Delays, SlowPathTest,
                          testing::Combine(testing::Values(0, 3000), testing::Values(390, 450, 700),
                                           testing::Values(20, 450)));
 
+// The parameter is the outage in milliseconds.
+class OfflineOpeningTest : public testing::TestWithParam<int> {};
+
+TEST_P(OfflineOpeningTest, CallerThatHasLostAudioIsNotConnectedBeforeItIsDegraded) {
+  MemoryMesh mesh{{{}, {}}};
+  mesh.run_for(2s);
+  MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  peer.payload_sizes = {};
+  const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.block_address(caller.address, GetParam() * 1ms);
+  for (int step = 0; step < 300; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_NE(caller.client->get_status(), CallStatus::kConnected) << step;
+  }
+  EXPECT_EQ(caller.client->get_status_reason(), StatusReason::kSendLoss);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, OfflineOpeningTest, testing::Values(1700, 4000, 4100, 4200, 12000));
+
 }  // namespace
 }  // namespace wovenline

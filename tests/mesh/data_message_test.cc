@@ -109,6 +109,50 @@ TEST_F(DataMessageTest, MessagesYieldToAudioOnANarrowUplink) {
   expect_all_delivered();
 }
 
+// The parameter is the capacity of the sender's access link in kbit/s. Its queues hold 1,700 bytes.
+class NarrowLinkMessageTest : public DataMessageTest, public testing::WithParamInterface<int> {};
+
+TEST_P(NarrowLinkMessageTest, MessagesInBothDirectionsLeaveAudioOnTime) {
+  receiver = &add_caller(1);
+  const DataRate capacity = DataRate::from_kbit_s(GetParam());
+  std::array<Instant, 2> idle_times{};
+  mesh.filter = [&](MemoryMesh::Datagram& datagram) {
+    if (datagram.source != sender.address && datagram.destination != sender.address) return true;
+    Instant& idle_time = idle_times[datagram.source == sender.address ? 0 : 1];
+    const Instant end_time =
+        std::max(idle_time, mesh.get_time()) + capacity.get_time_for(static_cast<double>(datagram.bytes.size() + 42));
+    if (end_time > mesh.get_time() + capacity.get_time_for(1700)) return false;
+    idle_time = end_time;
+    datagram.arrival_time = end_time + 20ms;
+    return true;
+  };
+  run_for(10s);
+  for (int index = 0; index < 16; ++index) {
+    send_message(4000);
+    receiver->client->send_message(mesh.get_time(), ByteVector(4000));
+  }
+  std::array<std::vector<uint32_t>, 2> window_starts;
+  const std::array<const MemoryMesh::Caller*, 2> callers{&sender, receiver};
+  for (int second = 0; second <= 60; ++second) {
+    for (const size_t side : {0, 1}) {
+      if (second % 5 == 0) window_starts[side].push_back(callers[side]->offered_counts[0]);
+    }
+    run_for(1s);
+    while (sender.client->pop_message()) continue;
+  }
+  for (const size_t side : {0, 1}) {
+    const std::map<uint32_t, int>& deliveries = callers[side ^ 1]->deliveries[0];
+    for (size_t index = 1; index < window_starts[side].size(); ++index) {
+      const auto count = std::distance(deliveries.lower_bound(window_starts[side][index - 1]),
+                                       deliveries.lower_bound(window_starts[side][index]));
+      EXPECT_GE(count, 245) << "side " << side << ", window " << index;
+    }
+  }
+  EXPECT_FALSE(received.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Capacities, NarrowLinkMessageTest, testing::Values(96, 100, 104, 112));
+
 TEST_F(DataMessageTest, HangUpOfThePeerEndsThePendingMessages) {
   receiver = &add_caller(1);
   run_for(2s);

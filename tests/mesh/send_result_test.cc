@@ -50,6 +50,13 @@ TEST_F(SendResultTest, PacketsAreDroppedWhileNoRelayIsReachable) {
   EXPECT_EQ(send_audio(120), 250);
 }
 
+TEST_F(SendResultTest, PacketsAreDroppedSoonAfterTheDocumentedTimeWithoutARelay) {
+  sender.payload_sizes = {120};
+  mesh.run_for(1s);
+  mesh.block_address(sender.address, 1700ms);
+  EXPECT_EQ(mesh.send_frame(sender, Layer::kAudio, 1, 120), SendResult::kDropped);
+}
+
 TEST_F(SendResultTest, AudioAboveItsRateIsDroppedBySenderAndCausesNoRecovery) {
   EXPECT_NEAR(send_audio(300), 187, 3);
   EXPECT_NEAR(send_audio(300), 180, 3);

@@ -193,6 +193,18 @@ TEST_P(TurnLateHangUpTest, CountsNoLossAfterTheCloseOfAnOfflineSdk) {
 
 INSTANTIATE_TEST_SUITE_P(Outages, TurnLateHangUpTest, testing::Values(8, 20));
 
+TEST(TurnCall, MessagesOfAnSdkAreRefused) {
+  TurnMesh mesh("ab");
+  const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  TurnTestClient& client = mesh.add_client(1, TurnMesh::make_credential(mesh.issue_ticket(5, 0, {1}, {2}), false));
+  ASSERT_EQ(client.allocate_address(), kNone);
+  ASSERT_EQ(client.bind_channel(SocketAddress::parse_text("192.0.2.99:5004").value()), kNone);
+  for (const size_t size : {1, 2000}) caller.client->send_message(mesh.get_time(), ByteVector(size));
+  send_media(mesh, {&client}, 4s);
+  for (const DataMessageId id : {1, 2})
+    EXPECT_EQ(caller.client->pop_message_result(), (MessageResult{id, MessageOutcome::kNotDelivered}));
+}
+
 // A client with two allocations, whose streams end, calls an SDK.
 class TurnStreamEndTest : public testing::Test {
  protected:

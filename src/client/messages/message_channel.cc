@@ -1,5 +1,7 @@
 #include "client/messages/message_channel.h"
 
+#include "wire/message_codec.h"
+
 namespace wovenline {
 namespace {
 
@@ -41,6 +43,12 @@ void MessageChannel::receive_packet(Instant now, DataPacket packet) {
   if (!packet.segment || peers_.empty()) return;
   peers_.back().receiver.add_segment(std::move(*packet.segment));
   while (!accepts_messages_ && pop_message()) continue;
+}
+
+void MessageChannel::receive_payload(Instant now, InstanceId peer_id, InstanceId own_id, Bytes payload) {
+  select_peer(peer_id);
+  std::optional<DataPacket> packet = decode_message<DataPacket>(payload);
+  if (packet && packet->receiver_instance_id == own_id) receive_packet(now, std::move(*packet));
 }
 
 std::optional<DataPacket> MessageChannel::poll_packet(Instant now) {

@@ -15,11 +15,14 @@ class MessageChannel {
   // If accepts_messages is false, incoming messages are discarded, and their sender is told.
   explicit MessageChannel(bool accepts_messages) : accepts_messages_(accepts_messages) {}
 
-  // See MessageSender for these four.
+  // See MessageSender for these five.
   std::optional<DataMessageId> queue_message(Bytes bytes);
   std::optional<MessageResult> pop_result() { return sender_ ? sender_->pop_result() : std::nullopt; }
   bool has_result() const { return sender_ && sender_->has_result(); }
   void abandon_all_messages();
+  void set_path_narrow(bool is_narrow) {
+    if (sender_) sender_->set_path_narrow(is_narrow);
+  }
   // See MessageReceiver for both.
   std::optional<ByteVector> peek_message();
   std::optional<ByteVector> pop_message();
@@ -28,6 +31,8 @@ class MessageChannel {
   void select_peer(InstanceId peer_id);
   // packet is from the selected peer, and addressed to this instance.
   void receive_packet(Instant now, DataPacket packet);
+  // Selects peer_id, and receives its payload of Stream::kData if that is addressed to own_id.
+  void receive_payload(Instant now, InstanceId peer_id, InstanceId own_id, Bytes payload);
   std::optional<DataPacket> poll_packet(Instant now);
   Instant get_next_timeout() const { return sender_ && !peers_.empty() ? sender_->get_next_timeout() : kNever; }
 

@@ -5,7 +5,16 @@ namespace {
 
 // Links repair a segment for one deadline, and its acknowledgement for another.
 constexpr Duration kRepeatTimeout = 2 * kDeliveryDeadline;
+// Jitter and random loss lower the rate to the first of these. A link that audio nearly fills needs the second.
 constexpr DataRate kMinRate = kMaxDataRate * 0.125;
+constexpr DataRate kMinYieldingRate = DataRate::from_kbit_s(1);
+// Jitter rarely delays this many round trips in a row.
+constexpr int kStandingQueueSampleCount = 4;
+constexpr DataRate kMinRateIncrease = kMinYieldingRate * 0.25;
+// After this long without a segment, the rate says nothing about the path.
+constexpr Duration kRateLifetime = 10s;
+// A segment that is repeated this often has met an outage.
+constexpr int kOutageRepeatCount = 2;
 // The rate doubles in 7 segments, or in 35 once it has met a queue or a loss.
 constexpr double kInitialRateFactor = 1.1;
 constexpr double kLaterRateFactor = 1.02;
@@ -48,8 +57,9 @@ std::optional<DataSegment> MessageSender::poll_segment(Instant now) {
   if (sent != window_.end()) {
     reduce_rate(now, sent->send_time);
     sent->send_time = now;
-    sent->is_repeated = true;
+    ++sent->repeat_count;
   } else {
+    if (has_reduced_rate_ && window_.empty() && now - next_send_time_ > kRateLifetime) restart_rate(now);
     start_segment(now);
     sent = window_.end() - 1;
   }
@@ -74,7 +84,8 @@ void MessageSender::record_acknowledgement(Instant now, const DataAcknowledgemen
                              (bit_index < kDataWindowSize && (acknowledgement.received_mask >> bit_index & 1) != 0);
     if (!is_received || sent.is_received) continue;
     sent.is_received = true;
-    if (!sent.is_repeated) record_round_trip(now, sent.send_time);
+    if (sent.repeat_count == 0) record_round_trip(now, sent.send_time);
+    if (sent.repeat_count >= kOutageRepeatCount && !is_path_narrow_) restart_rate(now);
   }
   for (; !window_.empty() && window_.front().segment.number < acknowledgement.next_number; window_.pop_front()) {
     if (window_.front().segment.ends_message)
@@ -85,14 +96,31 @@ void MessageSender::record_acknowledgement(Instant now, const DataAcknowledgemen
 void MessageSender::record_round_trip(Instant now, Instant send_time) {
   const Duration round_trip_time = now - send_time;
   min_round_trip_time_ = std::min(min_round_trip_time_ + kMinRoundTripIncrease, round_trip_time);
-  if (round_trip_time > min_round_trip_time_ + kMaxQueueDelay) return reduce_rate(now, send_time);
-  rate_ = std::min(rate_ * (reduction_time_ == kDistantPast ? kInitialRateFactor : kLaterRateFactor), kMaxDataRate);
+  if (round_trip_time <= min_round_trip_time_ + kMaxQueueDelay) {
+    delayed_sample_count_ = 0;
+    const DataRate increased_rate =
+        rate_ * (has_reduced_rate_ || is_path_narrow_ ? kLaterRateFactor : kInitialRateFactor);
+    rate_ = std::min(std::max(increased_rate, rate_ + kMinRateIncrease), kMaxDataRate);
+    return;
+  }
+  if (++delayed_sample_count_ >= kStandingQueueSampleCount || is_path_narrow_ || !has_reduced_rate_)
+    reduce_rate(now, send_time);
 }
 
 // A segment from before the last reduction does not show its effect.
 void MessageSender::reduce_rate(Instant now, Instant send_time) {
   if (send_time < reduction_time_) return;
-  rate_ = std::max(rate_ * 0.5, kMinRate);
+  const DataRate min_rate = is_path_narrow_ ? kMinYieldingRate : std::min(rate_, kMinRate);
+  if (is_path_narrow_ && !has_reduced_rate_) rate_ = std::min(rate_, kMinRate);
+  rate_ = std::max(rate_ * 0.5, min_rate);
+  has_reduced_rate_ = true;
+  reduction_time_ = now;
+}
+
+void MessageSender::restart_rate(Instant now) {
+  rate_ = is_path_narrow_ ? std::min(rate_, kInitialMessageRate) : kInitialMessageRate;
+  has_reduced_rate_ = false;
+  delayed_sample_count_ = 0;
   reduction_time_ = now;
 }
 

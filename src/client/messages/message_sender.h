@@ -10,6 +10,7 @@ namespace wovenline {
 
 inline constexpr size_t kMaxPendingMessageCount = 256;
 inline constexpr size_t kMaxPendingMessageBytes = 4 * kMaxDataMessageSize;
+inline constexpr DataRate kInitialMessageRate = kMaxDataRate * 0.25;
 
 class MessageSender {
  public:
@@ -19,6 +20,8 @@ class MessageSender {
   std::optional<DataSegment> poll_segment(Instant now);
   Instant get_next_timeout() const;
   void record_acknowledgement(Instant now, const DataAcknowledgement& acknowledgement);
+  // While audio nearly fills an access link of the path, a queue or a loss lowers the rate sooner and further.
+  void set_path_narrow(bool is_narrow) { is_path_narrow_ = is_narrow; }
   // The receiver is gone. Ends the messages of which it may have a part.
   void abandon_started_messages();
   void abandon_all_messages();
@@ -35,7 +38,7 @@ class MessageSender {
   struct SentSegment {
     DataSegment segment;
     Instant send_time;
-    bool is_repeated = false;
+    int repeat_count = 0;
     bool is_received = false;
   };
 
@@ -44,6 +47,7 @@ class MessageSender {
   void start_segment(Instant now);
   void record_round_trip(Instant now, Instant send_time);
   void reduce_rate(Instant now, Instant send_time);
+  void restart_rate(Instant now);
   void finish_first_message(MessageOutcome outcome);
 
   DataMessageId last_message_id_ = 0;
@@ -55,7 +59,11 @@ class MessageSender {
   uint32_t next_number_ = 0;
   uint32_t start_number_ = 0;
 
-  DataRate rate_ = kMaxDataRate * 0.25;
+  DataRate rate_ = kInitialMessageRate;
+  bool has_reduced_rate_ = false;
+  bool is_path_narrow_ = false;
+  // Of consecutive round trips.
+  int delayed_sample_count_ = 0;
   Instant next_send_time_ = kDistantPast;
   Instant reduction_time_ = kDistantPast;
   Duration min_round_trip_time_ = 1h;

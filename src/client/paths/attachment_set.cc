@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kLingerTime = 2s;
 // Detach is repeated for this long.
 constexpr Duration kDetachTime = 100ms;
-// Most outages of recorded mobile links are shorter.
-constexpr Duration kMaxStallTime = 2500ms;
+// Until then, packets are queued for a radio that may resume. docs/sdk.md promises this time.
+constexpr Duration kMaxStallTime = 1500ms;
 // The headers of a datagram and of a packet.
 constexpr size_t kPacketOverheadSize = 65;
 

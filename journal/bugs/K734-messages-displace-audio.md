@@ -1,0 +1,22 @@
+# K734: messages displaced audio, and stayed slow after an outage
+
+**Found by** a model-run test of the SDK on real processes. On a link of 96 kbit/s that carried its audio whole, pending messages left 47 and 54 of 192 windows under 98%, the worst at 52%.
+And after one outage, 16 KiB took 15 s on a clean link.
+
+**Causes.** The least rate, 8 kbit/s, exceeded what audio left of the link. Each repeat in an outage halved the rate, and only 2% for each acknowledged segment restored it.
+
+**Fix.** While the caller's own link is known not to hold its audio twice, or the peer reports an audio limit, the rate can fall to 1 kbit/s. Elsewhere it takes four delayed round trips in a row to reduce it again, which jitter rarely gives.
+The rate starts anew after 10 s without a segment, and when a segment arrives after two repeats.
+
+| Rule for going below 8 kbit/s | Bad windows of 192 (real processes, one run each) | 16 KiB with 80 ms of round-trip jitter (20 messages, virtual time) |
+|---|---|---|
+| Never | 47 and 54 | 20 s (calculated) |
+| Two delayed round trips in a row, or a degraded call | 7, the worst at 95% | 5 to 39 s, and the test with 2 s of jitter failed |
+| **The links' own estimates** | 5, the worst at 96% | 5 to 16 s |
+
+**Cost.** At 96 kbit/s, 12,000 bytes take a minute (virtual time).
+
+**What remains.** The first segments go at 16 kbit/s, before the link has shown its limit. At 94 kbit/s that cost 6 audio packets of one window (virtual time). A slower start would make every large message take 4.5 s (calculated).
+Admission still reserves nothing for messages.
+
+**Tests.** `NarrowLinkMessageTest`, `MessageChannelTest.LargestMessageIsFastAfterAnOutage` and `MessageChannelTest.JitterDoesNotHoldTheRateAtItsMinimum`.
