@@ -547,7 +547,8 @@ TEST_F(HangUpTest, IsSentByAnInstanceThatNoRelayHasAnswered) {
   mesh.run_for(1s);
   MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
   mesh.begin_close(restarted);
-  mesh.run_for(1500ms);
+  // The predecessor's session must time out first.
+  mesh.run_for(15s);
   EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
   EXPECT_EQ(restarted.client, nullptr);
 }
@@ -572,6 +573,23 @@ TEST_F(HangUpTest, OfAnInstanceThatNoRelayHasAnsweredDoesNotDisturbARunningOne) 
     ASSERT_EQ(caller.client->get_status(), CallStatus::kConnected) << step;
   }
   EXPECT_EQ(other_device.client, nullptr);
+}
+
+TEST_F(HangUpTest, OfAnInstanceThatNoRelayHasAnsweredDoesNotEndTheCallOfOneInAnOutage) {
+  const Instant outage_end_time = mesh.get_time() + 7s;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return mesh.get_time() >= outage_end_time ||
+           (datagram.source != caller.address && datagram.destination != caller.address);
+  };
+  mesh.run_for(300ms);
+  MemoryMesh::Caller& other_device = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.begin_close(other_device);
+  for (int step = 0; step < 2000; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_NE(peer.client->get_status_reason(), StatusReason::kCallEnded) << step;
+  }
+  EXPECT_EQ(other_device.client, nullptr);
+  EXPECT_EQ(peer.client->get_status(), CallStatus::kConnected);
 }
 
 TEST(LocationStoreTest, WithdrawalOfAHangUpOutlastsTheSuccessorsLocation) {

@@ -11,6 +11,8 @@ constexpr Duration kLingerTime = 2s;
 constexpr Duration kDetachTime = 100ms;
 // Until then, packets are queued for a radio that may resume. docs/sdk.md promises this time.
 constexpr Duration kMaxStallTime = 1500ms;
+// While the relay is still heard. Most outages of recorded mobile uplinks are shorter.
+constexpr Duration kMaxUplinkStallTime = 2500ms;
 // The headers of a datagram and of a packet.
 constexpr size_t kPacketOverheadSize = 65;
 
@@ -268,7 +270,9 @@ AttachmentList AttachmentSet::list_relays() const {
 }
 
 bool AttachmentSet::is_offline() const {
-  return get_primary() == nullptr || selected_->get_outage_duration() > kMaxStallTime;
+  if (get_primary() == nullptr) return true;
+  const bool is_relay_heard = context_.now - selected_->get_path().receive_time < kMaxStallTime;
+  return selected_->get_outage_duration() > (is_relay_heard ? kMaxUplinkStallTime : kMaxStallTime);
 }
 
 bool AttachmentSet::has_route_to_peer() const {

@@ -120,15 +120,19 @@ bool CallerSession::may_have_reached_predecessor(const PacketHeader& header) {
 }
 
 void CallerSession::handle_request(CallerLink& /*link*/, const CallerLocation& location) {
-  if (is_current()) publish_location(location);
-}
-
-void CallerSession::publish_location(const CallerLocation& location) {
-  if (!worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kRendezvous)) return;
+  if (!is_current() || !worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kRendezvous)) return;
   LocationRequest request{location};
   request.location.instance_id = rank_.id;
   request.location.age_ms = (worker_.now - get_caller_time(location.uptime_ms)) / 1ms;
   parts_.relay_messages.publish_location(grant_.call_id, grant_.participant, request);
+}
+
+// An instance that attaches only to close replaces nobody. It repeats its hang-up until the older one has answered, or
+// has timed out.
+bool CallerSession::awaits_silent_predecessor() const {
+  const CallerSession* current = participant_->current_session;
+  return is_candidate() && current != nullptr && get_start_order() > current->get_start_order() &&
+         current->get_silence_duration() >= worker_.now - open_time_;
 }
 
 void CallerSession::handle_request(CallerLink& link, const Detach& detach) {
@@ -136,17 +140,16 @@ void CallerSession::handle_request(CallerLink& link, const Detach& detach) {
     if (links_.size() == 1) finish_recording(SessionEnd::kMoved, worker_.now);
     return link.close_connection(0s);
   }
+  if (detach.hang_up && awaits_silent_predecessor()) return;
   if (state_ != State::kClosed) {
     const bool has_left =
         detach.end == InstanceEnd::kClosed && (is_current() || participant_->current_session == nullptr);
     final_end_ = has_left ? SessionEnd::kClosed : SessionEnd::kReplaced;
     // A standby publishes it too, because the primary may have just failed.
-    // An instance that attaches only to close does not become current. An older one that still runs withdraws this.
-    const CallerSession* current = participant_->current_session;
-    if (detach.hang_up && current != nullptr && is_candidate() && get_start_order() >= current->get_start_order()) {
+    if (detach.hang_up) {
       const HangUp hang_up{detach.hang_up->sent_counts, worker_.now - get_caller_time(detach.end_uptime_ms)};
       // It follows a location of the same millisecond.
-      publish_location({.uptime_ms = detach.end_uptime_ms + 1, .hang_up = hang_up});
+      handle_request(link, CallerLocation{.uptime_ms = detach.end_uptime_ms + 1, .hang_up = hang_up});
     }
     if (takeover_time_ != kNever) participant_->reception_end_time = worker_.now;
     state_ = State::kClosed;

@@ -182,7 +182,7 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   void handle_request(CallerLink& link, const CallerLocation& location);
   void handle_request(CallerLink& link, const Detach& detach);
   void handle_request(CallerLink& link, const InstanceAnswer& answer);
-  void publish_location(const CallerLocation& location);
+  bool awaits_silent_predecessor() const;
   void add_to_participant();
   void remove_from_participant();
   // Selects the participant's current session, and advances the replacement of the others. Only that is irreversible.
