@@ -6,6 +6,7 @@
 #include "common/limit_counter.h"
 #include "common/prefetch.h"
 #include "control/capacity_planner.h"
+#include "control/held_calls.h"
 #include "control/idle_evidence.h"
 #include "control/placement.h"
 #include "control/relay_membership.h"
@@ -414,7 +415,7 @@ class AdmissionService::Implementation {
       // Backwards, because a deletion moves the last entry into the gap.
       for (size_t index = entries.size(); index-- > 0;) {
         const CallEntry& entry = *entries[index];
-        if (!evidence.is_abandoned(entry)) continue;
+        if (!evidence.is_abandoned(entry) || held_calls.is_held(entry)) continue;
         const bool may_be_live = has_recent_expiry && !evidence.is_vacant(entry.get_record(), entry.activity);
         may_be_live ? release_restorable_call(wall_time, entry) : release_call(entry);
         ++abandoned_call_count;
@@ -432,6 +433,7 @@ class AdmissionService::Implementation {
   uint64_t cleared_sequence = 0;
   RelayRegistry registry;
   RelayMembership membership;
+  HeldCalls held_calls{config, ledger, registry};
   CapacityPlanner planner;
   RelayOutbox outbox;
   std::optional<CallError> admission_error;
@@ -502,6 +504,7 @@ void AdmissionService::become_leader(Instant now) {
   Implementation& self = *implementation_;
   if (is_leader()) return;
   self.leader_since = self.sweep_time = now;
+  self.held_calls.forget_searches();
   self.planner.invalidate_view();
   for (const auto& [id, state] : self.registry.get_relays()) {
     self.registry.set_reserved_caller_count(id, self.ledger.get_reservations().get_caller_count(id));
@@ -669,6 +672,8 @@ void AdmissionService::poll(Instant now) {
   implementation_->membership.register_unreporting_relays();
   if (!implementation_->write_error) {
     implementation_->membership.store_region_delays(implementation_->planner.get_map());
+    implementation_->held_calls.update_lists(
+        now, implementation_->membership.list_absent_relays(implementation_->config.idle_timeout));
     implementation_->membership.expire_absent_relays(now);
   }
   for (RelayRemoval& removal : std::exchange(implementation_->waiting_removals, {}))

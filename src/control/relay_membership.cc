@@ -64,6 +64,14 @@ void RelayMembership::forget_unlisted_relays(Instant now) {
   }
 }
 
+std::vector<RelayId> RelayMembership::list_absent_relays(Duration min_duration) const {
+  std::vector<RelayId> relays;
+  for (const auto& [id, duration] : absence_durations_) {
+    if (duration >= min_duration) relays.push_back(id);
+  }
+  return relays;
+}
+
 std::optional<uint32_t> RelayMembership::assign_generation(Instant now, RelayContact contact) {
   const std::shared_ptr<const RelayDirectory> directory = ledger_.get_directory();
   for (const auto& [id, listed_contact] : *directory) {
@@ -134,6 +142,9 @@ void RelayMembership::register_unreporting_relays() {
 void RelayMembership::remove_relay(RelayId relay) {
   const std::shared_ptr<const RelayDirectory> directory = ledger_.get_directory();
   ledger_.delete_relay(relay);
+  FleetHistory history = ledger_.get_fleet_history();
+  std::erase_if(history.held_calls, [&](const HeldCallList& list) { return list.relay == relay; });
+  ledger_.put_fleet_history(std::move(history));
   forget_relay(directory->contains(relay) ? directory->at(relay) : make_placeholder_contact(relay));
   if (directory->contains(relay) && !is_placeholder(directory->at(relay))) return;
   erase_expired_relays([&](const ExpiredRelay& expired) { return expired.contact.id == relay; },

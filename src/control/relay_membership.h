@@ -21,6 +21,7 @@ class RelayMembership {
   void observe_relays(Instant now);
   // For removals that this node has missed, or whose relay was not in the directory.
   void forget_unlisted_relays(Instant now);
+  std::vector<RelayId> list_absent_relays(Duration min_duration) const;
   // When this node learned of the newest expiry; kDistantPast if there has been none.
   Instant get_last_expiry_time() const { return last_expiry_time_; }
 
@@ -37,7 +38,7 @@ class RelayMembership {
   void register_report(const LoadReport& report);
   // Callers can move to a relay that has never reported, so later leaders must know it too.
   void register_unreporting_relays();
-  // Also ends the relay's rule of the policy, even after its expiry.
+  // Also ends the relay's rule of the policy and the hold on its calls, even after its expiry.
   void remove_relay(RelayId relay);
   // Their rules of the policy stay.
   void expire_absent_relays(Instant now);

@@ -105,6 +105,53 @@ TEST_F(AbsentRelayTest, RelayWhoseReportsAreRefusedDoesNotExpireAndKeepsItsCalls
   EXPECT_FALSE(has_relay(2));
 }
 
+class HeldCallTest : public AbsentRelayTest {
+ protected:
+  // Relay 2 had both calls, but one was abandoned before the partition.
+  void SetUp() override {
+    AbsentRelayTest::SetUp();
+    std::vector<ActiveCall>& calls = mesh_.get_report(2).active_calls;
+    for (const char* name : {"live", "abandoned"}) calls.push_back({execute_request(make_put(name)).record.call_id});
+    run_for(10s);
+    calls.pop_back();
+    run_for(12s);
+    mesh_.set_running(2, false);
+    wait_for_expiry();
+    restart_leader_after_truncation();
+    wait_for_expiry();
+    ASSERT_FALSE(has_relay(2) || has_call("abandoned"));
+    ASSERT_TRUE(has_call("live"));
+  }
+};
+
+TEST_F(HeldCallTest, HoldEndsWhenTheRelayReturnsWithoutTheCall) {
+  mesh_.get_report(2).active_calls = {};
+  mesh_.set_running(2, true);
+  run_for(40s);
+  EXPECT_FALSE(has_call("live"));
+}
+
+TEST_F(HeldCallTest, HoldEndsWhenAnotherRelayHasReportedTheCall) {
+  mesh_.get_report(1).active_calls = mesh_.get_report(2).active_calls;
+  run_for(10s);
+  mesh_.get_report(1).active_calls = {};
+  run_for(40s);
+  EXPECT_FALSE(has_call("live"));
+}
+
+TEST_F(HeldCallTest, HoldEndsWithTheRemovalOfTheRelay) {
+  service_->remove_relay(now_, 2, [](const CallReply&) {});
+  run_for(10s);
+  EXPECT_FALSE(has_call("live"));
+}
+
+TEST_F(HeldCallTest, HoldEndsAfterTenExpiryTimeouts) {
+  run_for(8 * config_.get_relay_expiry_timeout());
+  EXPECT_TRUE(has_call("live"));
+  run_for(2 * config_.get_relay_expiry_timeout());
+  EXPECT_FALSE(has_call("live"));
+}
+
 TEST_F(AbsentRelayTest, PlacementFollowsARuleThatTheRelayLacks) {
   ASSERT_THAT(list_primaries("a"), ElementsAre(1, 2));
   drain_relay(mesh_.get_report(1).contact.name);

@@ -7,11 +7,12 @@ namespace {
 
 class RelayMembershipTest : public MembershipFixture {
  protected:
-  // Relay 2 carries the call behind a partition, until it has expired and the call is released.
+  // The callers move to relay 2 behind a partition. It carries the call until it has expired and the call is released.
   CallRecord release_call_of_partitioned_relay() {
     CallRecord record = execute_request(make_put("one")).record;
-    mesh_.get_report(2).active_calls = {{record.call_id}};
+    mesh_.get_report(1).active_calls = {{record.call_id}};
     run_for(10s);
+    std::swap(mesh_.get_report(1).active_calls, mesh_.get_report(2).active_calls);
     mesh_.set_running(2, false);
     run_for(config_.get_relay_expiry_timeout());
     EXPECT_TRUE(has_relay(2) && has_call("one"));

@@ -33,7 +33,14 @@ TEST_P(SecondFaultScenario, BreaksAPromiseOnAtMostFiveOfTwelveSeeds) {
   const std::string path =
       WOVENLINE_SOURCE_DIR "/tests/simulated_system/second_fault_scenarios/" + GetParam() + ".toml";
   int failed_count = 0;
-  for (uint64_t seed = 1; seed <= 12; ++seed) failed_count += check_scenario(load_scenario(path, seed)).empty() ? 0 : 1;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const std::vector<BrokenPromise> breaches = check_scenario(load_scenario(path, seed));
+    failed_count += breaches.empty() ? 0 : 1;
+    for (const BrokenPromise& breach : breaches) {
+      EXPECT_TRUE(breach.kind == "audio_gap" || breach.kind == "audio_share")
+          << "seed " << seed << ": " << breach.kind << ": " << breach.details;
+    }
+  }
   EXPECT_LE(failed_count, 5);
 }
 

@@ -1,0 +1,35 @@
+// A relay that nothing reaches may still carry its calls. Those that it last reported as live stay admitted beyond its
+// expiry, until it returns, the operator removes it, or ten expiry timeouts have passed.
+#pragma once
+
+#include "control/admission_config.h"
+#include "control/ledger.h"
+#include "control/relay_registry.h"
+
+namespace wovenline {
+
+// Only the leader uses it.
+class HeldCalls {
+ public:
+  // The references outlive this object.
+  HeldCalls(const AdmissionConfig& config, Ledger& ledger, const RelayRegistry& registry)
+      : config_(config), ledger_(ledger), registry_(registry) {}
+
+  // absent_relays have been out of contact for so long that the callers of a dead one are reported elsewhere.
+  void update_lists(Instant now, const std::vector<RelayId>& absent_relays);
+  bool is_held(const CallEntry& entry) const;
+  // For a new term, in which an unconfirmed list may be missing.
+  void forget_searches() { searched_relays_.clear(); }
+
+ private:
+  void add_lists(const std::vector<RelayId>& relays);
+
+  const AdmissionConfig& config_;
+  Ledger& ledger_;
+  const RelayRegistry& registry_;
+  std::vector<RelayId> searched_relays_;
+  // When this node first saw each relay's list, so the hold starts again on a new leader.
+  std::map<RelayId, Instant> start_times_;
+};
+
+}  // namespace wovenline
