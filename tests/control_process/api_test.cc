@@ -256,6 +256,11 @@ TEST_F(ApiTest, ServerGivesExactlyTheResponsesOfTheOpenApiFile) {
   }
   expect_status(503, "GET", "/readyz");
   expect_status(200, "GET", "/healthz");
+  cluster_.kill_node(node_);
+  cluster_.disconnect_relays(node_, {1, 2, 3, 4, 5});
+  cluster_.start_node(node_);
+  cluster_.wait_until("the node listens", [&] { return !cluster_.fetch_status(node_).empty(); });
+  expect_status(503, "GET", "/v1/regions");
   EXPECT_THAT(checker_.get_unseen_responses(), testing::IsEmpty());
   EXPECT_FALSE(checker_.matches_schema({{"schema", {{"$ref", "#/components/schemas/Call"}}}}, {{"call_id", "one"}}));
 }
