@@ -14,6 +14,8 @@ The rate starts anew after 10 s without a segment, and when a segment arrives af
 | Two delayed round trips in a row, or a degraded call | 7, the worst at 95% | 5 to 39 s, and the test with 2 s of jitter failed |
 | **The links' own estimates** | 5, the worst at 96% | 5 to 16 s |
 
+On 14 links of 84 to 97 kbit/s, bad windows fell from 43 to 11 of 336 (virtual time).
+
 **Cost.** At 96 kbit/s, 12,000 bytes take a minute (virtual time).
 
 **What remains.** The first segments go at 16 kbit/s, before the link has shown its limit. At 94 kbit/s that cost 6 audio packets of one window (virtual time). A slower start would make every large message take 4.5 s (calculated).

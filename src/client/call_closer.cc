@@ -69,7 +69,7 @@ Instant CallCloser::poll_close(DatagramSink& sink) {
   return std::min({attachments_.poll(sink), next_close_time_, redial_time_, close_deadline_});
 }
 
-// The primary may have gone too, so the attempts take the relays of the ticket in turn.
+// The primary may have gone too, so the attempts take the known relays in turn.
 void CallCloser::update_redial() {
   const bool ends_attempt = redial_count_ > 0 && !attachments_.empty();
   remove_connections();
@@ -78,8 +78,7 @@ void CallCloser::update_redial() {
     redial_time_ = context_.now + std::min((context_.now - close_time_) / 5, kMaxRedialPause);
   } else {
     redial_time_ = context_.now + kRedialDuration;
-    const std::vector<RelayContact>& relays = context_.ticket.relays;
-    attachments_.dial_for_close(relays[redial_count_++ % relays.size()].id);
+    attachments_.dial_for_close(redial_count_++);
   }
 }
 

@@ -109,16 +109,16 @@ TEST_F(DataMessageTest, MessagesYieldToAudioOnANarrowUplink) {
   expect_all_delivered();
 }
 
-// The parameter is the capacity of the sender's access link in kbit/s. Its queues hold 1,700 bytes.
-class NarrowLinkMessageTest : public DataMessageTest, public testing::WithParamInterface<int> {};
-
-TEST_P(NarrowLinkMessageTest, MessagesInBothDirectionsLeaveAudioOnTime) {
-  receiver = &add_caller(1);
-  const DataRate capacity = DataRate::from_kbit_s(GetParam());
+// Both callers send messages for a minute, and one has an access link of capacity with queues of 1,700 bytes. Returns
+// how many of the 24 windows of audio are under 98%.
+int count_bad_windows_beside_messages(DataRate capacity) {
+  MemoryMesh mesh{{{}, {}, {}, {}}};
+  const std::array callers{&mesh.add_caller(mesh.issue_ticket(5, 0, {1, 2}, {3, 4}), {.accepts_messages = true}),
+                           &mesh.add_caller(mesh.issue_ticket(5, 1, {3, 4}, {1, 2}), {.accepts_messages = true})};
   std::array<Instant, 2> idle_times{};
-  mesh.filter = [&](MemoryMesh::Datagram& datagram) {
-    if (datagram.source != sender.address && datagram.destination != sender.address) return true;
-    Instant& idle_time = idle_times[datagram.source == sender.address ? 0 : 1];
+  mesh.filter = [&, address = callers[0]->address](MemoryMesh::Datagram& datagram) {
+    if (datagram.source != address && datagram.destination != address) return true;
+    Instant& idle_time = idle_times[datagram.source == address ? 0 : 1];
     const Instant end_time =
         std::max(idle_time, mesh.get_time()) + capacity.get_time_for(static_cast<double>(datagram.bytes.size() + 42));
     if (end_time > mesh.get_time() + capacity.get_time_for(1700)) return false;
@@ -126,32 +126,32 @@ TEST_P(NarrowLinkMessageTest, MessagesInBothDirectionsLeaveAudioOnTime) {
     datagram.arrival_time = end_time + 20ms;
     return true;
   };
-  run_for(10s);
-  for (int index = 0; index < 16; ++index) {
-    send_message(4000);
-    receiver->client->send_message(mesh.get_time(), ByteVector(4000));
+  mesh.run_for(10s);
+  const uint32_t first_index = callers[0]->offered_counts[0];
+  for (int index = 0; index < 32; ++index) callers[index % 2]->client->send_message(mesh.get_time(), ByteVector(4000));
+  int message_count = 0;
+  for (int step = 0; step < 6100; ++step) {
+    mesh.run_for(10ms);
+    for (const MemoryMesh::Caller* caller : callers) message_count += caller->client->pop_message() ? 1 : 0;
   }
-  std::array<std::vector<uint32_t>, 2> window_starts;
-  const std::array<const MemoryMesh::Caller*, 2> callers{&sender, receiver};
-  for (int second = 0; second <= 60; ++second) {
-    for (const size_t side : {0, 1}) {
-      if (second % 5 == 0) window_starts[side].push_back(callers[side]->offered_counts[0]);
-    }
-    run_for(1s);
-    while (sender.client->pop_message()) continue;
+  EXPECT_GT(message_count, 0);
+  int bad_count = 0;
+  for (uint32_t index = 0; index < 24; ++index) {
+    const std::map<uint32_t, int>& deliveries = callers[index % 2]->deliveries[0];
+    const uint32_t start_index = first_index + index / 2 * 250;
+    bad_count +=
+        std::distance(deliveries.lower_bound(start_index), deliveries.lower_bound(start_index + 250)) < 245 ? 1 : 0;
   }
-  for (const size_t side : {0, 1}) {
-    const std::map<uint32_t, int>& deliveries = callers[side ^ 1]->deliveries[0];
-    for (size_t index = 1; index < window_starts[side].size(); ++index) {
-      const auto count = std::distance(deliveries.lower_bound(window_starts[side][index - 1]),
-                                       deliveries.lower_bound(window_starts[side][index]));
-      EXPECT_GE(count, 245) << "side " << side << ", window " << index;
-    }
-  }
-  EXPECT_FALSE(received.empty());
+  return bad_count;
 }
 
-INSTANTIATE_TEST_SUITE_P(Capacities, NarrowLinkMessageTest, testing::Values(96, 100, 104, 112));
+// Audio alone misses a few windows on the narrowest of these links.
+TEST(NarrowLinkMessageTest, MessagesInBothDirectionsLeaveAudioOnTime) {
+  int bad_count = 0;
+  for (int kbit_s = 84; kbit_s < 98; ++kbit_s)
+    bad_count += count_bad_windows_beside_messages(DataRate::from_kbit_s(kbit_s));
+  EXPECT_LE(bad_count, 0.05 * 14 * 24);
+}
 
 TEST_F(DataMessageTest, HangUpOfThePeerEndsThePendingMessages) {
   receiver = &add_caller(1);

@@ -64,6 +64,19 @@ TEST_F(RelayReplacementTest, CallSurvivesTheCrashOfItsOnlyRelayAfterAnotherWasAd
   EXPECT_GE(measure_audio(5s), 0.9);
 }
 
+TEST_F(RelayReplacementTest, HangUpAfterALongOutageReachesARelayThatTheTicketLacks) {
+  start_call(2, {1}, 2);
+  mesh_->run_for(5s);
+  stop_relay(1);
+  mesh_->run_for(5s);
+  stopped_addresses_.insert(callers_[0]->address);
+  mesh_->begin_close(*callers_[0]);
+  mesh_->run_for(13s);
+  stopped_addresses_.erase(callers_[0]->address);
+  mesh_->run_for(25s);
+  EXPECT_EQ(callers_[1]->client->get_status_reason(), StatusReason::kCallEnded);
+}
+
 TEST_F(RelayReplacementTest, CallSurvivesAScaleInToRelaysThatItDoesNotKnow) {
   constexpr RelayId kRelayCount = 14;
   for (const RelayId remaining_id : {4, 9, 14}) {

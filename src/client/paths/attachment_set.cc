@@ -218,8 +218,8 @@ void AttachmentSet::remove_all() {
   connections_.clear();
 }
 
-void AttachmentSet::dial_for_close(RelayId relay) {
-  dialler_.dial_relay(relay, networks_);
+void AttachmentSet::dial_for_close(size_t attempt_index) {
+  dialler_.dial_relay(attempt_index, networks_);
   if (!connections_.empty()) assign_roles(connections_.front()->get_path().id, {}, {});
 }
 

@@ -31,8 +31,8 @@ class AttachmentSet {
   void send_to_all(const UplinkMessage& message);
   void add_candidates(const std::vector<RelayContact>& contacts) { dialler_.add_contacts(contacts); }
   void remove_all();
-  // Dials relay in an empty set, for a call that is closed.
-  void dial_for_close(RelayId relay);
+  // For a call that is closed, in an empty set. See PathDialler::dial_relay.
+  void dial_for_close(size_t attempt_index);
 
   bool empty() const { return connections_.empty(); }
   // Null only if the set is empty.

@@ -112,11 +112,15 @@ void PathDialler::redial_selected(const RelayConnection& selected, std::list<Loc
   for (LocalNetwork& network : networks) require_relay(*find_relay(selected.get_path().relay), network);
 }
 
-void PathDialler::dial_relay(RelayId relay, std::list<LocalNetwork>& networks) {
+void PathDialler::dial_relay(size_t attempt_index, std::list<LocalNetwork>& networks) {
   demand_ = {};
-  if (const RelayRow* row = find_relay(relay)) {
-    for (LocalNetwork& network : networks) require_relay(*row, network);
-  }
+  InlineVector<const RelayRow*, kMaxContactCount> rows;
+  for (const RelayRow& row : relays_) rows.push_back(&row);
+  if (rows.empty()) return;
+  std::ranges::sort(rows, {}, [this](const RelayRow* row) {
+    return std::tuple(row->contact.id != context_.confirmed_primary, is_stale(*row), row);
+  });
+  for (LocalNetwork& network : networks) require_relay(*rows[attempt_index % rows.size()], network);
 }
 
 bool PathDialler::covers_relay(const RelayConnection& connection) const {

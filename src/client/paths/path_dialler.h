@@ -38,8 +38,9 @@ class PathDialler {
   void add_connections(const DialDemand& demand, std::list<LocalNetwork>& networks);
   // Dials further paths to the relay of selected, and no other.
   void redial_selected(const RelayConnection& selected, std::list<LocalNetwork>& networks);
-  // Dials relay while there is no path. A relay that is no longer known is skipped.
-  void dial_relay(RelayId relay, std::list<LocalNetwork>& networks);
+  // Dials one relay while there is no path. The attempts take the last primary, the relays of the newest list, and then
+  // the others, in turn.
+  void dial_relay(size_t attempt_index, std::list<LocalNetwork>& networks);
   const DialDemand& get_demand() const { return demand_; }
   Instant get_update_time() const { return update_time_; }
   // Whether connection has failed for good, which starts its relay's backoff.
