@@ -26,7 +26,10 @@ for the healthy nodes too. And a node stored adopted positions only if they chan
 if the former one lacked them, so seeds of `RecordModelTest` gave a gap although one node had no fault. Repeats are now told by their numbers.
 It also gave a gap when a neighbour reached an expired relay just before its first report (`RecordCoverageTest`).
 
-**Left.** A crashed relay's last half second, and everything since the cut if it had no trunk either: no process survives that knows of them.
+A model-run test of the fix restarted a relay in a region that was cut off as a whole, and got no gap: no reporting neighbour had reached it. A relay that returns from
+the same silence, or a successor that started well before its first report, now counts as evidence too (`CallHistoryTest.RestartOfARelayBehindAPartitionIsALoss`).
+
+**Left.** A crashed relay's last half second, and everything since the cut if it was cut off alone and does not restart behind the cut. That looks like a crash at the time of the cut.
 
 **Tests.** `RecordModelTest.*` (2,000 seeds of its two random tests passed once; CI runs 40), `CallHistoryTest.StatusChangeWaitsForALaggingLedger`,
 `.FirstReportOfARelayThatHasDroppedStatusChangesIsALoss`, `.RestartOfARelayThatRanWithoutReportingIsALoss`, `.SecondDeletionOfARestoredCallIsRecorded`,

@@ -24,6 +24,10 @@ Reports were checked for gaps only after the last session. And 2 s after a delet
 **What failed.** `RecordModelTest` refuted three drafts: one ignored a session that outlasts the deletion and is lost in a crash, one trusted the peers
 to announce a process that this node never heard, and one took a backlog's old slices for current ones.
 
+A model-run test of the fix found two needless incomplete records. Tickets name dead relays as spares, so one crash affected all later calls until the expiry;
+a relay that was down at the admission now counts only for a participant without sessions or without a working primary. And a relay that restarted in order after
+a deletion needed 8 s of slices, although a new process lists each call at once. Tests: `CallHistoryTest.SpareThatWasDown*`, `.OrderlyRestartOfARelay*`.
+
 **Cost.** More records are incomplete although nothing is missing: those of calls that rang, or were closed, while any relay of their tickets crashed or
 was cut off. They come after 15 s. Calls that were live during the upgrade from 0.3.0 are incomplete, in `quality` too, because the old file has no coverage.
 

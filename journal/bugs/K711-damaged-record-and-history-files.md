@@ -6,4 +6,6 @@ Found by a model-run test of damaged files. 2 MiB of zeros in `calls.jsonl` gave
 
 **Fix.** The search skips such a line in a regular file; an endless device still gets the error. The version is read as an integer first. Neither has a cost.
 
-**Tests.** `CallRecordTest.SearchSkipsALongRunOfZeros`, `TrunkHistoryFormatTest.DeeplyNestedVersionIsRefused`.
+A model-run test of the fix crashed a lookup with a deeply nested field in a record. The search now drops values below a depth of 16.
+
+**Tests.** `CallRecordTest.SearchSurvivesADeeplyNestedField`, `CallRecordTest.SearchSkipsALongRunOfZeros`, `TrunkHistoryFormatTest.DeeplyNestedVersionIsRefused`.

@@ -86,6 +86,7 @@ void HistoryCheckpoint::shift_times(Instant new_time) {
     for (CoverageGap& gap : relay.gaps) {
       shift_time(gap.span.start_time);
       shift_time(gap.span.end_time);
+      if (gap.down_time != kNever) shift_time(gap.down_time);
     }
   }
 }

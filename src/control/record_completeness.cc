@@ -23,6 +23,11 @@ size_t count_unreported_sessions(const CallHistory& history, ParticipantIndex pa
   return expected_count - std::min(expected_count, reported_count);
 }
 
+const RelayRecordStream* find_current_stream(const RecordCoverage& coverage, RelayId relay) {
+  const RelayCoverage* entry = coverage.find_relay(relay);
+  return entry != nullptr ? entry->find_current_stream() : nullptr;
+}
+
 // The parts of whole that no element of spans covers.
 std::vector<TimeInterval> subtract_spans(TimeInterval whole, std::vector<TimeInterval> spans) {
   std::ranges::sort(spans, {}, &TimeInterval::start_time);
@@ -37,14 +42,18 @@ std::vector<TimeInterval> subtract_spans(TimeInterval whole, std::vector<TimeInt
 }
 
 // The times since the admission at which the participant had no known session. One can outlast the deletion.
-std::vector<TimeInterval> list_sessionless_spans(const CallHistory& history, ParticipantIndex participant) {
+std::vector<TimeInterval> list_sessionless_spans(const CallHistory& history, ParticipantIndex participant,
+                                                 const RecordCoverage& coverage) {
   std::vector<TimeInterval> spans;
   for (const ReportedSession& session : history.sessions) {
     if (session.quality.participant != participant) continue;
     const SessionSummary& summary = session.quality.session;
     // The revocation has ended it, so the participant could not open the call again.
-    const bool is_revoked = summary.end == SessionEnd::kClosed && session.end_time >= history.deletion_time &&
-                            session.end_time <= history.deletion_time + kRevocationWaitTime;
+    const RelayRecordStream* stream = find_current_stream(coverage, session.relay);
+    const bool is_revoked =
+        summary.end == SessionEnd::kClosed && stream != nullptr &&
+        std::max(stream->leader_contact_time, stream->start_time) <= history.deletion_span.start_time &&
+        session.end_time >= history.deletion_time && session.end_time <= history.deletion_time + kRevocationWaitTime;
     spans.push_back({session.end_time - summary.duration_ms * 1ms, is_revoked ? kNever : session.end_time});
   }
   return subtract_spans({history.min_admission_time, kNever}, spans);
@@ -61,11 +70,6 @@ std::set<RelayId> list_known_relays(const CallHistory& history, const Placement&
   return relays;
 }
 
-const RelayRecordStream* find_current_stream(const RecordCoverage& coverage, RelayId relay) {
-  const RelayCoverage* entry = coverage.find_relay(relay);
-  return entry != nullptr ? entry->find_current_stream() : nullptr;
-}
-
 // A caller that has lost its relays searches for others, and a new ticket names others while its primary is
 // unavailable.
 bool may_use_other_relays(const CallHistory& history, ParticipantIndex participant, const RecordCoverage& coverage) {
@@ -77,10 +81,24 @@ bool may_use_other_relays(const CallHistory& history, ParticipantIndex participa
          std::ranges::any_of(history.qualities[participant].get_instances(), is_unfinished);
 }
 
+// A ticket also names relays that were down at the admission, as a last resort. A participant that has had sessions
+// with a working primary has not needed those that have been down since before the result.
+Instant get_unneeded_down_time(const CallHistory& history, ParticipantIndex participant,
+                               const RecordCoverage& coverage) {
+  const bool has_joined = !history.qualities[participant].get_instances().empty();
+  return has_joined && !may_use_other_relays(history, participant, coverage) ? history.min_admission_time
+                                                                             : kDistantPast;
+}
+
 // The other relays are those of the participant's region or, if none of them accepts callers, all.
 std::set<RelayId> list_possible_relays(const CallHistory& history, ParticipantIndex participant,
                                        const RecordCoverage& coverage) {
   std::set<RelayId> relays = list_known_relays(history, history.record->placement, participant);
+  const Instant down_time = get_unneeded_down_time(history, participant, coverage);
+  std::erase_if(relays, [&](RelayId relay) {
+    const RelayRecordStream* stream = find_current_stream(coverage, relay);
+    return stream != nullptr && !stream->is_closed && get_down_time(*stream) < down_time;
+  });
   if (!may_use_other_relays(history, participant, coverage)) return relays;
   for (const bool includes_all_regions : {false, true}) {
     bool has_available_relay = false;
@@ -111,11 +129,15 @@ bool has_reported_end(const CallHistory& history, RelayId relay, const RecordCov
   const bool has_revocation = stream->leader_contact_time <= history.deletion_span.start_time &&
                               stream->complete_time >= state->overdue_report_time + kRevocationWaitTime;
   if (has_revocation && listing_time < deletion_time + kRecordWaitTime) return true;
+  // A process lists each call that attaches, and this one has started since the deletion.
+  const ReportSeries& series = state->series.back();
+  if (stream->start_time > deletion_time && listing_time == kDistantPast &&
+      series.complete_time < stream->start_time + kSilenceTimeout)
+    return true;
   // The leader has had that listing too, and has answered it with a revocation.
   if (state->report.record_range && std::max(stream->leader_contact_time, stream->backlog_time) < listing_time &&
       stream->complete_time >= listing_time + kRevocationWaitTime)
     return true;
-  const ReportSeries& series = state->series.back();
   Instant slice_time = series.slice_report_times[history.record->call_id % kCallSliceCount];
   // The record of a session that has just left the list may follow, so the slice's previous report counts.
   if (stream->complete_time < slice_time + kRecordWaitTime)
@@ -124,21 +146,8 @@ bool has_reported_end(const CallHistory& history, RelayId relay, const RecordCov
          std::max({listing_time, deletion_time, series.complete_time, stream->backlog_time}) + kRecordWaitTime;
 }
 
-bool has_gap_in_spans(const RelayCoverage& relay, const std::vector<TimeInterval>& spans, bool includes_crashes) {
-  return std::ranges::any_of(relay.gaps, [&](const CoverageGap& gap) {
-    return (includes_crashes || !gap.is_crash) &&
-           std::ranges::any_of(spans, [&](const TimeInterval& span) { return span.overlaps(gap.span); });
-  });
-}
-
-// Whether the relay may have had a session within spans that this node lacks.
-bool may_hide_session(const CallHistory& history, RelayId relay, const std::vector<TimeInterval>& spans,
-                      const RecordCoverage& coverage, const RelayRegistry& registry) {
-  if (spans.empty()) return false;
-  const RelayRecordStream* stream = find_current_stream(coverage, relay);
-  if (stream == nullptr || has_gap_in_spans(*coverage.find_relay(relay), spans, true)) return true;
-  return get_open_session_time(*stream) < spans.back().end_time &&
-         !has_reported_end(history, relay, coverage, registry);
+bool overlaps_any_span(const CoverageGap& gap, const std::vector<TimeInterval>& spans) {
+  return std::ranges::any_of(spans, [&](const TimeInterval& span) { return span.overlaps(gap.span); });
 }
 
 bool excludes_further_session(const CallHistory& history, ParticipantIndex participant, const RecordCoverage& coverage,
@@ -148,9 +157,18 @@ bool excludes_further_session(const CallHistory& history, ParticipantIndex parti
   };
   if (std::ranges::any_of(history.qualities[participant].get_instances(), has_open_session)) return false;
   const std::set<RelayId> relays = list_possible_relays(history, participant, coverage);
-  const std::vector<TimeInterval> spans = list_sessionless_spans(history, participant);
-  return std::ranges::none_of(
-      relays, [&](RelayId relay) { return may_hide_session(history, relay, spans, coverage, registry); });
+  const std::vector<TimeInterval> spans = list_sessionless_spans(history, participant, coverage);
+  const Instant down_time = get_unneeded_down_time(history, participant, coverage);
+  const auto may_have_session = [&](const CoverageGap& gap) {
+    return gap.down_time >= down_time && overlaps_any_span(gap, spans);
+  };
+  const auto may_hide_session = [&](RelayId relay) {
+    const RelayRecordStream* stream = find_current_stream(coverage, relay);
+    if (stream == nullptr || std::ranges::any_of(coverage.find_relay(relay)->gaps, may_have_session)) return true;
+    return get_open_session_time(*stream) < spans.back().end_time &&
+           !has_reported_end(history, relay, coverage, registry);
+  };
+  return spans.empty() || std::ranges::none_of(relays, may_hide_session);
 }
 
 }  // namespace
@@ -197,7 +215,9 @@ void find_missing_instances(CallHistory& history, const Placement& placement, co
     history.may_lack_instance[participant] =
         std::ranges::any_of(list_known_relays(history, placement, participant), [&](RelayId relay) {
           const RelayCoverage* entry = coverage.find_relay(relay);
-          return entry != nullptr && has_gap_in_spans(*entry, spans, false);
+          return entry != nullptr && std::ranges::any_of(entry->gaps, [&](const CoverageGap& gap) {
+                   return !gap.is_crash && overlaps_any_span(gap, spans);
+                 });
         });
   }
 }

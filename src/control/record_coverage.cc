@@ -22,7 +22,8 @@ constexpr size_t kMaxExpectationCount = 256;
 void add_gap(RelayCoverage& coverage, const CoverageGap& gap) {
   const auto merge_gaps = [](CoverageGap& total, const CoverageGap& part) {
     total = {{std::min(total.span.start_time, part.span.start_time), std::max(total.span.end_time, part.span.end_time)},
-             total.is_crash && part.is_crash};
+             total.is_crash && part.is_crash,
+             std::max(total.down_time, part.down_time)};
   };
   std::vector<CoverageGap>& gaps = coverage.gaps;
   if (!gaps.empty() && gaps.back().span.overlaps(gap.span)) return merge_gaps(gaps.back(), gap);
@@ -55,6 +56,11 @@ void merge_ranges(RelayRecordStream& stream) {
 }
 
 }  // namespace
+
+Instant get_down_time(const RelayRecordStream& stream) {
+  return stream.unreported_time == kNever && stream.expectations.empty() ? stream.complete_time + kSilenceTimeout
+                                                                         : kNever;
+}
 
 Instant get_open_session_time(const RelayRecordStream& stream) {
   if (stream.is_closed) return stream.unreported_time;
@@ -104,12 +110,18 @@ void RecordCoverage::change_process(Instant now, Instant process_start_time, Rel
     if (std::max(absence_time, start_time_) < process_start_time)
       add_gap(coverage, {{std::max(absence_time, start_time_), process_start_time}, true});
   } else if (!previous->is_closed) {
-    add_gap(coverage, {{get_open_session_time(*previous), process_start_time}, previous->report_time != kDistantPast});
+    add_gap(coverage, {{get_open_session_time(*previous), process_start_time},
+                       previous->report_time != kDistantPast,
+                       get_down_time(*previous)});
     // It ran without reporting, so it has lost more than the status changes of its last report interval.
-    if (previous->unreported_time < process_start_time) ++loss_count_;
+    // The same is likely if its successor has started behind a partition.
+    const bool has_started_cut_off = previous->report_time != kDistantPast &&
+                                     now - process_start_time > 2 * kLoadReportInterval &&
+                                     process_start_time - previous->report_time > kMaxReachabilityDelay;
+    if (previous->unreported_time < process_start_time || has_started_cut_off) ++loss_count_;
   }
   coverage.incarnation = stream.position.incarnation;
-  stream.unavailable_time = process_start_time;
+  stream.start_time = stream.unavailable_time = process_start_time;
   stream.complete_time = std::max(stream.complete_time, process_start_time);
 }
 
@@ -141,11 +153,28 @@ uint64_t RecordCoverage::add_report(Instant now, const LoadReport& report, const
     stream.complete_time = unnumbered_report_time_ = now;
   }
   coverage.region = report.contact.region;
-  if (report.draining || !report.ready) stream.unavailable_time = now;
+  const bool was_silent = stream.report_time != kDistantPast && now - stream.report_time > kMaxReachabilityDelay;
+  if (was_silent) record_partition(stream.report_time);
+  if (report.draining || !report.ready || was_silent) stream.unavailable_time = now;
   stream.has_silent_callers = report.silent_caller_count > 0;
   stream.report_time = now;
   stream.unreported_time = kNever;
   return first_new_number;
+}
+
+// Those that fell silent together with it were probably running behind the same partition.
+void RecordCoverage::record_partition(Instant silence_time) {
+  for (auto& [relay, coverage] : relays_) {
+    const RelayRecordStream* current = coverage.find_current_stream();
+    for (RelayRecordStream& stream : coverage.streams) {
+      if (stream.is_closed || stream.report_time == kDistantPast || stream.unreported_time != kNever ||
+          std::chrono::abs(stream.report_time - silence_time) > kOverdueTimeout)
+        continue;
+      stream.unreported_time = stream.report_time + kMaxReachabilityDelay;
+      // Its successor has reported first.
+      if (current != nullptr && stream.unreported_time < current->start_time) ++loss_count_;
+    }
+  }
 }
 
 void RecordCoverage::add_range(Instant now, Instant send_time, const LoadReport& report, RelayRecordStream& stream) {

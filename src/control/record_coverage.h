@@ -20,8 +20,12 @@ struct CoverageGap {
   TimeInterval span;
   // The relay has not reported the sessions to any node, as far as this one knows.
   bool is_crash = false;
+  // From this time on, the relay neither reported nor was reached by another.
+  Instant down_time = kNever;
 
-  auto tie_fields() { return std::tuple(field<1>(span.start_time), field<2>(span.end_time), field<3>(is_crash)); }
+  auto tie_fields() {
+    return std::tuple(field<1>(span.start_time), field<2>(span.end_time), field<3>(is_crash), field<4>(down_time));
+  }
 };
 
 // The end of the records of one relay process that a node knows to exist.
@@ -62,6 +66,8 @@ struct RelayRecordStream {
   // The process has exited, and each of its records has arrived.
   bool is_closed = false;
   bool has_silent_callers = false;
+  // Both are kDistantPast until the process reports to this process of the node.
+  Instant start_time = kDistantPast;
   Instant report_time = kDistantPast;
   // The slices of the reports up to this time may have been seconds old.
   Instant backlog_time = kDistantPast;
@@ -69,7 +75,7 @@ struct RelayRecordStream {
   Instant unavailable_time = kDistantPast;
   // See RecordRange::leader_contact_duration. kDistantPast if the relay does not report it.
   Instant leader_contact_time = kDistantPast;
-  // The first time at which a neighbour reached the relay well after report_time.
+  // The first time well after report_time at which a neighbour reached the relay, or at which it may have been cut off.
   Instant unreported_time = kNever;
   // Both lie beyond next_number, and are in the order of their arrival.
   std::vector<Expectation> expectations;
@@ -130,6 +136,8 @@ class RecordCoverage {
  private:
   RelayRecordStream& find_or_add_stream(RelayId relay, uint64_t incarnation);
   void change_process(Instant now, Instant process_start_time, RelayCoverage& coverage, RelayRecordStream& stream);
+  // A relay has returned that was silent since silence_time.
+  void record_partition(Instant silence_time);
   void add_range(Instant now, Instant send_time, const LoadReport& report, RelayRecordStream& stream);
   void skip_records(RelayRecordStream& stream, RelayRecordStream::Expectation expectation);
   void poll_stream(Instant now, RelayRecordStream& stream);
@@ -145,6 +153,9 @@ class RecordCoverage {
   uint64_t loss_count_ = 0;
   Instant unnumbered_report_time_ = kDistantPast;
 };
+
+// Since when the process has neither reported nor been reached by another relay; kNever if it has been reached.
+Instant get_down_time(const RelayRecordStream& stream);
 
 // The earliest time of a session that the stream's process may have without having reported it.
 Instant get_open_session_time(const RelayRecordStream& stream);

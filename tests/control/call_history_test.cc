@@ -186,6 +186,64 @@ TEST_F(CallHistoryTest, MoveToARelayThatWasAddedDuringTheCallLeavesTheRecordComp
   EXPECT_TRUE(take_calls_after(15s).at(0).is_complete);
 }
 
+TEST_F(CallHistoryTest, SpareThatWasDownAtTheAdmissionLeavesTheRecordComplete) {
+  start_call();
+  mesh_.set_running(2, false);
+  run_for(20s);
+  for (const bool has_returned : {false, true}) {
+    const CallRecord record = offer_calls(1).at(0);
+    ASSERT_TRUE(record.placement[0].contains(2));
+    for (const ParticipantIndex index : {0, 1})
+      report_session(record.placement[index].front(), {record.call_id, index});
+    ++mesh_.get_report(2).incarnation;
+    mesh_.set_running(2, has_returned);
+    run_for(1s);
+    delete_call(record);
+    EXPECT_TRUE(take_calls_after(3s).at(0).is_complete) << has_returned;
+  }
+}
+
+TEST_F(CallHistoryTest, OrderlyRestartOfARelayAfterTheDeletionLeavesTheRecordComplete) {
+  const CallRecord record = start_call();
+  delete_call(record);
+  run_for(9s);
+  mesh_.get_report(2).record_range = {.is_last = true};
+  run_for(1s);
+  mesh_.get_report(2).record_range = RecordRange();
+  ++mesh_.get_report(2).incarnation;
+  EXPECT_TRUE(take_calls_after(5s).at(0).is_complete);
+}
+
+TEST_F(CallHistoryTest, RestartOfARelayBehindAPartitionIsALoss) {
+  start_call();
+  uint64_t expected_count = 0;
+  // It starts after its sibling has returned, or long before.
+  for (const Duration uptime : {0s, 5s}) {
+    mesh_.set_running(2, false);
+    mesh_.set_running(1, uptime > 0s);
+    run_for(10s);
+    mesh_.set_running(1, true);
+    run_for(1s);
+    mesh_.set_running(2, true);
+    ++mesh_.get_report(2).incarnation;
+    mesh_.get_report(2).record_range = {.uptime = uptime};
+    run_for(1s);
+    EXPECT_EQ(service_->take_ended_calls(now_, true).progress.loss_count, ++expected_count);
+  }
+}
+
+TEST_F(CallHistoryTest, RestartOfARelayIsALossOnceItsSiblingReturnsFromTheSameSilence) {
+  start_call();
+  for (const RelayId relay : {1, 2}) mesh_.set_running(relay, false);
+  run_for(10s);
+  ++mesh_.get_report(2).incarnation;
+  for (const RelayId relay : {2, 1}) {
+    mesh_.set_running(relay, true);
+    run_for(1s);
+    EXPECT_EQ(service_->take_ended_calls(now_, true).progress.loss_count, relay == 1 ? 1 : 0);
+  }
+}
+
 TEST_F(CallHistoryTest, SessionAfterATimeoutDoesNotMakeUpForAMissingOne) {
   const CallRecord record = start_call();
   report_session(1, {record.call_id, 0, {.failover_count = 1}, {.end = SessionEnd::kLost, .failover_index = 1}});

@@ -176,6 +176,14 @@ TEST(CallRecordTest, SearchSkipsALongRunOfZeros) {
   EXPECT_EQ(find_call_records(path, "one", [] {}).size(), 2);
 }
 
+TEST(CallRecordTest, SearchSurvivesADeeplyNestedField) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "calls.jsonl";
+  write_file_atomically(path, R"({"call_id": "one", "internal_id": "1", "end_time": "", "extra": )" +
+                                  std::string(400'000, '[') + std::string(400'000, ']') + "}");
+  EXPECT_LT(find_call_records(path, "one", [] {}).at(0).dump().size(), 1000);
+}
+
 TEST(CallRecordTest, OrderlyStopWritesTheRecordsThatStillWait) {
   ControlCluster cluster({.node_count = 1});
   cluster.bootstrap_nodes();

@@ -17,6 +17,8 @@ using nlohmann::json;
 constexpr size_t kMaxRecordCount = 20;
 // Ten times the longest record.
 constexpr size_t kMaxLineSize = 1 << 20;
+// Twice that of a record.
+constexpr int kMaxRecordDepth = 16;
 
 size_t count_sessions(const json& record) {
   size_t session_count = 0;
@@ -48,7 +50,9 @@ void search_file(const fs::path& path, const std::string& call_name, const Progr
       continue;
     }
     if (std::strstr(line.c_str(), quoted_name.c_str()) == nullptr) continue;
-    const json record = json::parse(line.c_str(), nullptr, false);
+    // Deeper values are dropped, because copying and printing them recurses.
+    const json record = json::parse(
+        line.c_str(), [](int depth, json::parse_event_t, const json&) { return depth <= kMaxRecordDepth; }, false);
     if (record.contains("internal_id") && record.value("call_id", json()) == call_name)
       merge_call_records(records, json::array({record}));
   }
