@@ -13,6 +13,8 @@ constexpr Duration kStatusUpdateInterval = 50ms;
 constexpr Duration kHeartbeatInterval = 500ms;
 // The peer's reports reflect the first one of this instance within this time.
 constexpr Duration kFirstContactTime = 1200ms;
+// As for an SDK whose peer has been silent for long.
+constexpr Duration kLocationInterval = 4s;
 // Shaped video keeps this much of its deadline for the queues of the trunks.
 constexpr Duration kTrunkQueueAllowance = 60ms;
 // A shorter queue would not hold one frame.
@@ -158,6 +160,7 @@ void ProxyCaller::send_message(const DownlinkMessage& message) {
   if (const auto* notice = std::get_if<RelayNotice>(&message)) notice_ = *notice;
   if (const auto* predecessor = std::get_if<PredecessorState>(&message))
     context_.predecessor_id = predecessor->instance_id;
+  if (const auto* location = std::get_if<CallerLocation>(&message)) handle_location(*location);
   if (!std::holds_alternative<CallEnded>(message)) return;
   context_.has_ended = true;
   listener_->request_poll();
@@ -272,6 +275,7 @@ void ProxyCaller::update_status() {
     return;
   }
   if (presence_.has_client && now - listing_time_ >= kTurnCallerListInterval) list_caller();
+  exchange_locations();
   const AccessView access{.notice = presence_.is_client_silent ? nullptr : &notice_,
                           .uplink_cost = kTurnAccessAllowance};
   status_.update_status(now, access, peer_.get_report().closed ? std::optional(StatusReason::kCallEnded) : std::nullopt,
@@ -284,6 +288,24 @@ void ProxyCaller::update_status() {
 bool ProxyCaller::is_status_frozen() const {
   const bool hears_peer = peer_.has_received_from_peer() && peer_.get_newest_packet_age() <= kDeliveryDeadline;
   return presence_.has_successor || (presence_.is_in_doubt && !hears_peer);
+}
+
+// The rendezvous relays know of a hang-up or a move of the peer that no report has told.
+void ProxyCaller::exchange_locations() {
+  if (!presence_.has_client || presence_.is_client_silent || !peer_.has_received_from_peer() ||
+      peer_.get_report().closed || peer_.get_silence_duration() < kLongSilenceTime ||
+      context_.now - location_time_ < kLocationInterval)
+    return;
+  location_time_ = context_.now;
+  get_session().handle_message(*this, CallerLocation{context_.get_uptime_ms(), context_.relays});
+}
+
+void ProxyCaller::handle_location(const CallerLocation& location) {
+  context_.now = worker_.now;
+  if (location.hang_up && receiver_.has_newer_instance(location.instance_id)) return;
+  peer_.record_location(location);
+  if (location.hang_up && peer_.get_report().closed)
+    receiver_.record_hang_up(location.get_time(context_.now), *location.hang_up);
 }
 
 // Nobody else would tell the backend of this relay's crash.

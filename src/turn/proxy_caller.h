@@ -104,6 +104,8 @@ class ProxyCaller final : public CallerLink {
   void send_heartbeat();
   void submit_heartbeat(bool is_primary, Instant time);
   void list_caller();
+  void exchange_locations();
+  void handle_location(const CallerLocation& location);
 
   Listener* listener_;
   CallContext context_;
@@ -119,6 +121,7 @@ class ProxyCaller final : public CallerLink {
   Instant heartbeat_time_ = kDistantPast;
   // The peer's instance as of the last report to its relays.
   InstanceId informed_peer_id_ = 0;
+  Instant location_time_ = kDistantPast;
   Instant listing_time_ = kDistantPast;
   Succession succession_ = Succession::kNone;
   RelayNotice notice_;

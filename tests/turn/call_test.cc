@@ -191,6 +191,29 @@ TEST_P(TurnLateHangUpTest, CountsNoLossAfterTheCloseOfAnOfflineSdk) {
   EXPECT_EQ(record->counts.bad_window_count, 0);
 }
 
+TEST_P(TurnLateHangUpTest, OfAnInstanceThatWasNeverHeardEndsTheDegradation) {
+  TurnMesh mesh("ab");
+  const Ticket ticket = mesh.issue_ticket(5, 1, {2}, {1});
+  MemoryMesh::Caller& first = mesh.add_caller(ticket);
+  TurnTestClient& client = mesh.add_client(1, TurnMesh::make_credential(mesh.issue_ticket(5, 0, {1}, {2}), false));
+  ASSERT_EQ(client.allocate_address(), kNone);
+  ASSERT_EQ(client.bind_channel(SocketAddress::parse_text("192.0.2.99:5004").value()), kNone);
+  send_media(mesh, {&client}, 4s);
+  first.client.reset();
+  MemoryMesh::Caller& second = mesh.add_caller(ticket);
+  mesh.link_filter = [&](const auto& datagram) {
+    return datagram.destination != mesh.get_address(1) || datagram.source == client.address;
+  };
+  send_media(mesh, {&client}, 2s);
+  mesh.link_filter = [&](const auto& datagram) { return datagram.source.ip != second.address.ip; };
+  mesh.begin_close(second);
+  send_media(mesh, {&client}, GetParam() * 1s);
+  ASSERT_EQ(mesh.get_relay(1).get_status().degraded_caller_count, 1);
+  mesh.link_filter = [](const auto&) { return true; };
+  send_media(mesh, {&client}, 20s);
+  EXPECT_EQ(mesh.get_relay(1).get_status().degraded_caller_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Outages, TurnLateHangUpTest, testing::Values(8, 20));
 
 TEST(TurnCall, MessagesOfAnSdkAreRefused) {

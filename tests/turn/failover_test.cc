@@ -1,5 +1,6 @@
 // How the two relays of a TURN client share it, on virtual time.
 #include "control/participant_quality.h"
+#include "support/expected_failure.h"
 #include "turn/media_helpers.h"
 
 namespace wovenline {
@@ -496,6 +497,15 @@ TEST_F(TurnUnsteeredClientTest, OnlyAnIceRestartOrDataEndsTheDegradationAfterACr
   EXPECT_TRUE(is_degraded_after_check("peer:own"));
   EXPECT_TRUE(is_degraded_after_check("peer:own"));
   EXPECT_FALSE(is_degraded_after_check("peer2:own2"));
+}
+
+TEST_F(TurnUnsteeredClientTest, NeedsAnIceRestartAfterACrash) {
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 1s);
+  report_expected_failure(count_packets({&standby_}) == 0, "a TURN client without libwebrtc does not fail over");
+  standby_.send_channel_data(encode_stun({.username = "peer2:own2"}));
+  send_media(mesh_, {&peer_}, 1s);
+  EXPECT_GE(count_packets({&standby_}), 40);
 }
 
 // A client has allocated at both relays, and has sent nothing to its peer, an SDK.

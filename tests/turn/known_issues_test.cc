@@ -1,0 +1,50 @@
+// The open issues of TURN clients, each with a bound on how badly it fails.
+#include "support/expected_failure.h"
+#include "turn/media_helpers.h"
+
+namespace wovenline {
+namespace {
+
+// The relay cannot see the delay of a client's link, nor a stall of its kernel after the last check.
+TEST(TurnKnownIssue, DelayAfterTheRelaysLastCheckMakesPacketsLateThatCountAsOnTime) {
+  TurnMesh mesh("ab");
+  auto [first, second] = mesh.add_turn_call(5);
+  send_media(mesh, {&first}, 1s);
+  mesh.link_filter = [&, address = second.address](auto& datagram) {
+    if (datagram.destination == address && is_channel_data(datagram.bytes)) datagram.arrival_time += 100ms;
+    return true;
+  };
+  mesh.pause_relay(2, 320ms);
+  send_media(mesh, {&first}, 1s);
+  uint32_t max_age_ms = 0;
+  for (const auto& [time, peer, payload] : second.deliveries)
+    max_age_ms = std::max(max_age_ms, get_number(time) - read_rtp_number(payload));
+  EXPECT_LE(max_age_ms, 400 + 100 - 20);
+  ASSERT_EQ(second.refresh_allocation(0), StunError::kNone);
+  const ReceptionCounts counts = mesh.get_relay(2).build_load_report().ended_calls.at(0).counts;
+  EXPECT_LE(counts.on_time_packets[0], second.deliveries.size());
+  report_expected_failure(max_age_ms > 400, "a delay after the relay's last check makes a TURN client's packets late");
+}
+
+TEST(TurnKnownIssue, VanishedClientsWithoutIceCountAsConnectedUntilTheirAllocationsExpire) {
+  TurnMesh mesh("ab");
+  auto [first, second] = mesh.add_turn_call(5);
+  send_media(mesh, {&first, &second}, 1s);
+  mesh.run_for(1min);
+  report_expected_failure(mesh.get_relay(1).get_status().primary_caller_count > 0,
+                          "two vanished TURN clients without ICE count as connected");
+  mesh.run_for(545s);
+  EXPECT_EQ(mesh.get_relay(1).get_status().primary_caller_count, 0);
+}
+
+TEST(TurnKnownIssue, PayloadAboveOneDatagramIsDropped) {
+  TurnMesh mesh("ab");
+  auto [first, second] = mesh.add_turn_call(5);
+  for (const size_t size : {1468, 1469}) first.send_channel_data(make_rtp_packet(TurnMesh::kVideoType, 1, size));
+  mesh.run_for(200ms);
+  EXPECT_GE(second.deliveries.size(), 1);
+  report_expected_failure(second.deliveries.size() < 2, "a TURN payload of over 1,468 bytes is dropped");
+}
+
+}  // namespace
+}  // namespace wovenline
