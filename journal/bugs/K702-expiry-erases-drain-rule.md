@@ -15,3 +15,5 @@ exchange, leaves a node that is down undecided, and forbids a rollback. Rejected
 
 **Cost.** One more write of the history and the policy when a relay begins or ends a drain. While a leader of 0.3.0 truncates the log, the history can be lost; the rules are not.
 A relay of a group that has lost its `identity_file` gets a new ID and default name after an expiry, so its old rule does not apply to it.
+
+**Its tester** found no fault with listed and group relays, through expiries, crashes of all nodes, a removal, and a rolling upgrade and rollback beside 0.3.0.

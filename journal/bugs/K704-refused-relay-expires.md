@@ -12,3 +12,6 @@ it counts for the relays that advertise its source address, which can only delay
 **Cost.** No abandoned call is released while such a relay runs, as for any running relay without reports.
 
 **What remains.** A relay with an unknown key is not recognized behind a source NAT, or without `[tls]`, where it sends nothing to a node that cannot prove its key. Its calls are restored when it returns.
+
+**Its tester** found that a new host which asked for an ID with a retired key kept the terminated relay of its address from being removed. Only load reports count now
+(`RelayGroupTest.a_host_that_asks_for_an_id_with_a_wrong_key_does_not_keep_the_relay_of_its_address`).

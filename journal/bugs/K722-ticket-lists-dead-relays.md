@@ -11,3 +11,5 @@ cannot be written, and the earlier tickets stay valid. The call then no longer c
 **Tests.** `AbsentRelayTest.FetchedTicketChangesOnlyWhenNoRelayOfItsRegionIsLeftInIt` and `FetchedIceServersKeepTheSurvivorAndGainAStandby`.
 
 **Cost.** The call's reservation stays with the dead relay until the call ends; its new relay counts the caller as unreserved, as after any failover.
+
+**Its tester** found the tickets equal while a serving relay was live, also after a restart, and only read the replacement.

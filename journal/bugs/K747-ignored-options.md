@@ -10,3 +10,5 @@ two of `--config`, `--state-dir` and `--records`; an empty `--state-dir`, which 
 **Test.** `InitTest.no_command_ignores_an_option`.
 
 **Cost.** A script that passes such a combination now gets status 2.
+
+**Its tester** found no fault in seven orders and combinations of options.

@@ -13,3 +13,5 @@ A relay that has just started gets the policy in the reply to its first report, 
 **Cost.** Each rebuild of the map searches the rules once per relay. A deposed leader can give a starting relay an old policy, which the real leader replaces within a second.
 
 **What remains.** A drained relay's `/readyz` is 200 from its first trunk until the leader's first reply.
+
+**Its tester** found drained relays left out of new tickets, and did not measure the first half second.

@@ -10,3 +10,5 @@ would still delay every listing, and use up its budget.
 **Test.** `MeshViewQueueTest`. In the original case, listings are answered at once after the flood.
 
 **Cost.** None measured.
+
+**Its tester** got 200 for 1,500 requests from 100 clients, and did not reach the limit.

@@ -9,3 +9,5 @@
 **Tests.** `AbsentRelayTest.DrainedRegionExpiresAfterARestartOfTheLeader`, and `RegionThatCrashedAfterADrainEndedDoesNotExpire` for the opposite mistake.
 
 **Cost.** Two small writes per restart of a relay. The ten idle timeouts still start again when all nodes have restarted.
+
+**Its tester** saw drained regions expire after a crash of all control nodes.

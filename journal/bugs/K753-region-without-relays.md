@@ -12,3 +12,5 @@
 The delays are stored when the region loses its last live relay, not at the expiry, because every node and relay that knew them may restart in between.
 
 **Cost.** One write when a region loses its last live relay, and one when it gets one again.
+
+**Its tester** saw expired regions stay known after a restart and their rules change, and did not measure the choice of the neighbour.

@@ -11,3 +11,5 @@
 **Tests.** `MeshProblemTest`.
 
 **Cost.** `status` exits with 1 in more states, so a procedure that waits for it also waits for a cut or full link. An idle relay's capacity is in audio callers, so it falls with its first video call.
+
+**Its tester** found no false problem around cuts, drains and restarts, and tried neither full regions nor certificates.

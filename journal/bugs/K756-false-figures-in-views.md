@@ -15,3 +15,5 @@
 **Cost.** None measured.
 
 **What remains.** A link that loses 75 to 90% is no problem in the second or two after each redial. Not tried: a healthy relay was accused for 2 s after another's black hole had ended, in one run of four.
+
+**Its tester** saw the rules in `status` and `links`, and did not try the dashboard.

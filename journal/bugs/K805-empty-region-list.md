@@ -7,3 +7,5 @@
 **Fix.** The list adds the relays that report, and skips placeholders. Without a current ledger, a node answers 503 in its first 2 s and while it knows no relay. That is the only cost.
 
 **Test.** `ConnectivityTest.NodeThatRestartsWithoutAQuorumListsAllRegionsOrNone`.
+
+**Its tester** saw 503, then only the reporting regions for 0.3 s, then all, and never an empty list.

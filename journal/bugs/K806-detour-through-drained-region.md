@@ -9,3 +9,5 @@
 **Test.** `LinkCapacityTest.DetourThroughADrainedRegionAddsNoCapacity`.
 
 **Cost.** During a region's drain, calls that only its links could hold get 429.
+
+**Its tester** saw 4 of 12 calls admitted, all whole.

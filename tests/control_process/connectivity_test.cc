@@ -1,6 +1,9 @@
 // Control nodes that are cut from relays or from each other, or have just started.
 #include <gmock/gmock.h>
 
+#include <csignal>
+#include <future>
+
 #include "control_support/control_cluster.h"
 #include "net/clocks.h"
 
@@ -103,6 +106,18 @@ TEST_F(ConnectivityTest, RequestThatAFollowerHasGivenUpIsNotExecutedAfterItsPart
                       [&] { return cluster_.send_request(follower_, "GET", "/v1/calls/first").has_status(200); });
   for (int count = 0; count < 30; ++count, std::this_thread::sleep_for(100ms))
     ASSERT_EQ(cluster_.send_until_decided("GET", "/v1/calls/late").status, 404);
+}
+
+TEST_F(ConnectivityTest, ChangeThatWaitedForAPausedNodeIsRefused) {
+  // Leaves an open connection, on which the next request needs no proof of the server.
+  ASSERT_TRUE(cluster_.send_request(follower_, "GET", "/v1/calls/first").has_status(200));
+  cluster_.get_process(follower_).send_signal(SIGSTOP);
+  auto result = std::async(std::launch::async,
+                           [&] { return cluster_.send_request(follower_, "DELETE", "/v1/calls/first", "", 60s); });
+  std::this_thread::sleep_for(6s);
+  cluster_.get_process(follower_).send_signal(SIGCONT);
+  EXPECT_TRUE(result.get().has_status(503));
+  EXPECT_EQ(cluster_.send_until_decided("GET", "/v1/calls/first").status, 200);
 }
 
 TEST_F(ConnectivityTest, NodeThatRestartsWithoutAQuorumListsAllRegionsOrNone) {

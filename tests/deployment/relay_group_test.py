@@ -1,5 +1,6 @@
 """Follows "Autoscaling groups" of docs/deployment.md: all relays of a region have the same files, and no ID."""
 
+import contextlib
 import json
 import os
 import re
@@ -7,7 +8,9 @@ import shutil
 import signal
 import ssl
 import subprocess
+import time
 import unittest
+import urllib.error
 from pathlib import Path
 
 from process_test_case import ProcessTestCase, send_request, wait_until
@@ -111,6 +114,25 @@ class RelayGroupTest(ProcessTestCase):
         shutil.copy(self.directory / "mesh/mesh.keys", self.directory / "host-4")
         self.relays[4].send_signal(signal.SIGHUP)
         self.assertIn(4, self.wait_for_relay_ids())
+
+    def test_a_host_that_asks_for_an_id_with_a_wrong_key_does_not_keep_the_relay_of_its_address(self):
+        relay_id = self.wait_for_relay_ids()[0]
+        self.stop_relay(0, signal.SIGKILL)
+        self.run_wovenline("init", "hosts.toml", "--out", "other")
+        shutil.copy(self.directory / "other/mesh.keys", self.directory / "host-0")
+        (self.directory / "host-0/relay.identity").unlink(missing_ok=True)
+        config = self.directory / "host-0/relay.toml"
+        config.write_text(f'control_bind_ip = "{self.get_private_ip(0)}"\n' + config.read_text())
+        self.start_relay(0)
+        time.sleep(3)
+        tls_context = ssl.create_default_context(cafile=self.directory / "mesh/ca.pem")
+        token = (self.directory / "mesh/api.token").read_text().strip()
+        url = f"https://{self.get_private_ip(CONTROL_INDEX)}:7401/v1/relays/{relay_id}"
+
+        def remove_relay():
+            with contextlib.suppress(urllib.error.HTTPError):
+                return send_request(url, token, tls_context=tls_context, method="DELETE") == ""
+        wait_until(remove_relay, "the removal")
 
     def test_a_relay_reports_and_drains_while_its_writes_hang(self):
         shutil.copytree(self.directory / "mesh/nodes/a", self.directory / "host-4")

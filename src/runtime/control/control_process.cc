@@ -31,6 +31,8 @@ constexpr size_t kMaxApiBodySize = 16 << 10;
 constexpr size_t kSupervisorThreadCount = 3;
 // Scrapers and health checks need few, and the API needs the file descriptors.
 constexpr size_t kMaxAdminConnections = 64;
+// The client of an older change may have given up and made later ones, which it would undo.
+constexpr Duration kMaxChangeQueueDuration = 3s;
 constexpr Duration kReloadCheckInterval = 10ms;
 
 HttpResponse make_unauthorized_response(std::string_view message) {
@@ -141,7 +143,8 @@ class ControlNode {
         return {.is_authenticated = true,
                 .max_body_size = path == kLoadReportPath ? kMaxLoadReportSize : kMaxApiBodySize};
       status_pages_.count_load_report(false);
-      record_refused_report(request);
+      // A host that asks for an ID has no calls.
+      if (path == kLoadReportPath) record_refused_report(request);
       return {make_unauthorized_response("the relay's first mesh key is not in this node's mesh_key_file")};
     }
     if (path.starts_with("/internal/")) {
@@ -185,6 +188,8 @@ class ControlNode {
     if (!is_local && target.route == ApiRoute::kUnknown) return respond(make_unknown_path_response());
     if (auto error = check_method(request, is_local ? "GET" : target.allowed_methods))
       return respond(std::move(*error));
+    if (request.method != "GET" && request.queue_duration > kMaxChangeQueueDuration)
+      return respond(make_error_response(503, "timeout", "this node was stalled, and has not executed the request"));
     if (!is_local) return forwarder_.route_request(std::move(request), std::move(respond));
     if (path == kCallRecordsPath) return call_records_.search_records(request, respond);
     if (path == kEventsPath) return event_api_.serve_reader(request, respond);

@@ -151,14 +151,7 @@ Duration RequestForwarder::dispatch_requests() {
         sent.respond(make_unavailable_response("the leader changed during the request"));
     }
   }
-  for (; !waiting_.empty() && replicator_.is_leader(); waiting_.pop_front()) {
-    execute_request_(std::move(waiting_.front().request), std::move(waiting_.front().respond));
-  }
-  const ControlNodeAddress* leader = leader_name == config->name ? nullptr : config->find_node(leader_name);
-  if (client_ && leader != nullptr && now >= next_send_time_ && !waiting_.empty()) {
-    while (!waiting_.empty() && sent_groups_.size() < kMaxSentGroups) send_group(leader->url);
-    next_send_time_ = now + kGroupInterval;
-  }
+  // First, because this node may have been paused since these arrived.
   for (; !waiting_.empty() &&
          now - std::min(waiting_.front().arrival_time, leader_time_) > get_leader_wait_timeout(*config);
        waiting_.pop_front()) {
@@ -166,6 +159,14 @@ Duration RequestForwarder::dispatch_requests() {
         replicator_.is_storage_full()
             ? make_error_response(503, "storage_full", "this node's disk is full, and it cannot reach a leader")
             : make_unavailable_response("this node cannot reach a leader"));
+  }
+  for (; !waiting_.empty() && replicator_.is_leader(); waiting_.pop_front()) {
+    execute_request_(std::move(waiting_.front().request), std::move(waiting_.front().respond));
+  }
+  const ControlNodeAddress* leader = leader_name == config->name ? nullptr : config->find_node(leader_name);
+  if (client_ && leader != nullptr && now >= next_send_time_ && !waiting_.empty()) {
+    while (!waiting_.empty() && sent_groups_.size() < kMaxSentGroups) send_group(leader->url);
+    next_send_time_ = now + kGroupInterval;
   }
   if (!waiting_.empty() && now < next_send_time_) return next_send_time_ - now;
   return waiting_.empty() && sent_groups_.empty() ? kIdleInterval : kRetryInterval;

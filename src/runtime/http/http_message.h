@@ -25,6 +25,8 @@ struct HttpRequest {
   std::string body;
   // The client's address, which HttpServer sets.
   IpAddress source_ip;
+  // For how long the complete request had waited in the kernel, as during a pause of the server. HttpServer sets it.
+  Duration queue_duration{};
 
   // Still percent-encoded.
   std::string_view get_path() const { return std::string_view(target).substr(0, target.find('?')); }

@@ -158,6 +158,10 @@ class ServerConnection final : public HttpConnection {
   }
 
   void dispatch_request() {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    request_.queue_duration = std::chrono::milliseconds(info.tcpi_last_data_recv);
     request_.body = std::move(parser_->get().body());
     is_awaiting_handler_ = true;
     record_activity();
