@@ -11,6 +11,8 @@ No list fits all clients, because types are negotiated. `RtpStreamTable` now cla
 | Measure the clock rate against arrival times | Rejected: a backlog or a TCP stall makes audio look like 90 kHz, and a voice call would then drop it. |
 | **The steps of the timestamps, and the SSRC** | Five equal steps of an audio frame prove audio. Steps of whole milliseconds at 90 kHz prove video. The list decides until then, unless another source is proven to be the audio. Small packets with the audio's SSRC are audio. |
 
+A first version took the steps of 60 and 120 ms frames for proof too. A model-run test of the fix showed that Chromium's video has them at 32 and 64 ms, so no multiple of 90 proves audio.
+
 An unlisted stream becomes audio only while no other source is, so a backend can still keep a second track off the audio layer. aiortc works with the default list, less its first five packets in a voice call.
 The gateway passes the SDK's audio target as the rate.
 

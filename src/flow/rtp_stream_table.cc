@@ -16,10 +16,8 @@ constexpr Duration kStreamTimeout = 1s;
 constexpr size_t kMaxEventSize = 96;
 constexpr uint8_t kMinStepCount = 4;
 
-// Up to 20 ms at 48 kHz, or a longer frame of Opus. At 90 kHz, these are no frame rates in use.
-bool is_audio_step(uint32_t step) {
-  return (step > 0 && step <= 960 && step % 40 == 0) || step == 1920 || step == 2880 || step == 5760;
-}
+// Up to 20 ms at 48 kHz, or 40 ms. Whole milliseconds at 90 kHz may be video, as are 60 ms at 48 kHz.
+bool is_audio_step(uint32_t step) { return (step <= 960 || step == 1920) && step % 40 == 0 && step % 90 != 0; }
 
 }  // namespace
 

@@ -60,7 +60,8 @@ TEST_F(RtpStreamTableTest, RetransmissionsOfAListedTypeBecomeVideoWithoutAudio) 
 TEST_F(RtpStreamTableTest, AudioOfAnUnlistedTypeIsRecognizedAndVideoOfConstantRateIsNot) {
   EXPECT_EQ(count_audio(audio_, 96, 120, {960}, 50), 45);
   now_ += 2s;
-  for (const int step : {1500, 1800, 3000, 3600, 6000}) EXPECT_EQ(count_audio(video_, 97, 300, {step}, 50), 0);
+  for (const int step : {720, 1500, 1800, 2880, 3000, 3600, 5760, 6000})
+    EXPECT_EQ(count_audio(video_, 97, 300, {step}, 50), 0);
 }
 
 TEST_F(RtpStreamTableTest, SecondTrackOfAnUnlistedTypeStaysVideo) {
@@ -70,6 +71,7 @@ TEST_F(RtpStreamTableTest, SecondTrackOfAnUnlistedTypeStaysVideo) {
 
 TEST_F(RtpStreamTableTest, ListedAudioWithPausesOrWithoutTimestampsStaysAudio) {
   EXPECT_EQ(count_audio(audio_, 111, 30, {20'160}, 50), 50);
+  EXPECT_EQ(count_audio(audio_, 111, 300, {2880}, 50), 50);
   EXPECT_EQ(count_audio(audio_, 111, 120, {0}, 50), 50);
 }
 
