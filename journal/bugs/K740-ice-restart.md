@@ -9,10 +9,11 @@ peer-reflexive, so it never checked the pairs of a restart, and the restarted re
 |---|---|
 | Document that only a new connection restores the standby | Rejected: no fix. |
 | Silence the old pair at the first permission of a new allocation | Rejected: an offerer pairs its new allocations with the peer's old candidates, so a slow answer would end the call. |
-| **Silence it once the peer has restarted too** | The evidence is a new candidate of the peer, or its check with a new fragment. Media moves to the new pair at once, and the client follows after its timeout without a gap. A restart that does not connect in 7 s is undone. |
+| **Silence it once the peer has restarted too** | The evidence is a new candidate of the peer, or its check with a new fragment. Media moves to the new pair at once, and the client follows after its timeout without a gap. A restart on which both agents have not checked within 4 s is undone, until there is new evidence. |
 | **After a takeover, return the client to the pair of lowest priority** | Every second check of the peer goes to that pair. The client's response shows that it has the pair, and media moves. No packet is repeated. A libnice peer sends no checks, so its Chromium client stays. |
 
-A first version took only a new port of the peer's lowest candidate for evidence. A restarted relay repeated its ports, so some restarts went unnoticed. Ports now start at random, and the client's own check is evidence too.
+A model-run test of the fix delayed the answer by 6 s, which gave gaps of 1 to 4 s: the timeout was 7 s, above libwebrtc's 5 s for an unanswered pair, and a response alone completed the restart.
+A first version also took only a new port of the peer's lowest candidate for evidence. A restarted relay repeated its ports, so some restarts went unnoticed. Ports now start at random, and the client's own check is evidence too.
 
 The standby had kept all old allocations alive, which led to error 486, and could not take over once the allocation that it had adopted was released. It now keeps the newest of each network.
 A restarted primary asks its sibling at once whether that serves the client.

@@ -11,8 +11,11 @@ constexpr Duration kPairTimeout = 3s;
 constexpr Duration kIdleAllocationTime = 1s;
 // The client has selected the pair of a takeover by then.
 constexpr Duration kReturnDelay = 500ms;
-// The client checks other pairs once its own has been silent for 2.5 s, and gives that up after 15 s.
-constexpr Duration kRestartTimeout = 7s;
+// The client checks other pairs once its own has been silent for 2.5 s, and both agents stop sending after 5 s without
+// a response. The answer to a restart may take longer than that.
+constexpr Duration kRestartTimeout = 4s;
+// The old pair has had a response by then.
+constexpr Duration kRestartRetryDelay = 2s;
 
 std::string_view get_receiver_fragment(std::string_view username) { return username.substr(0, username.find(':')); }
 
@@ -44,7 +47,7 @@ void IcePairSelector::record_permission(Instant now, const IcePair& pair, Candid
                                other.permitted_ports[pair.peer.port % other.permitted_ports.size()];
                       });
   update_lowest_peer(state, pair, rank, is_new);
-  // Both agents have restarted. Until then the old pairs are the only ones that work.
+  // The peer has restarted too. Until then the old pairs are the only ones that work.
   if (is_new) begin_restart(now, state);
 }
 
@@ -67,20 +70,27 @@ void IcePairSelector::update_lowest_peer(AllocationState& state, const IcePair& 
 
 // libwebrtc compares priorities before generations, so it may never check the new pairs while the old one receives. The
 // other relay may have only the new allocations. The client takes media on any pair for which it has a permission.
-void IcePairSelector::begin_restart(Instant now, AllocationState& state) {
+bool IcePairSelector::begin_restart(Instant now, AllocationState& state) {
   const TurnAllocation* allocation = state.permitted_pair.allocation;
   const auto is_replaced = [&](const Generation& generation) {
     return generation.has_response && !generation.is_retired &&
            allocation->replaces_allocation(*generation.pair.allocation);
   };
-  if (!is_steered_ || state.has_had_restart || allocation == nullptr || data_pair_.allocation == nullptr ||
+  if (!is_steered_ || allocation == nullptr || data_pair_.allocation == nullptr ||
       data_pair_.allocation->is_newer_than(*allocation) || std::ranges::none_of(generations_, is_replaced))
-    return;
-  state.has_had_restart = true;
+    return false;
+  state.is_restart_due = now < restart_retry_time_;
+  if (state.is_restart_due) return true;
   for (Generation& generation : generations_)
     generation.is_retired |= allocation->is_newer_than(*generation.pair.allocation);
   if (std::exchange(restart_deadline_, now + kRestartTimeout) == kNever) retired_pair_ = data_pair_;
   if (allocation->is_newer_than(*data_pair_.allocation)) data_pair_ = state.get_lowest_pair();
+  return true;
+}
+
+// An offerer responds to the new checks before it has the answer, but sends none.
+void IcePairSelector::complete_restart(const Generation& generation) {
+  if (generation.has_response && generation.has_peer_check) restart_deadline_ = kNever;
 }
 
 void IcePairSelector::cancel_restart() {
@@ -90,7 +100,13 @@ void IcePairSelector::cancel_restart() {
 }
 
 void IcePairSelector::handle_timeouts(Instant now) {
-  if (now >= restart_deadline_) cancel_restart();
+  if (now >= restart_deadline_) {
+    cancel_restart();
+    restart_retry_time_ = now + kRestartRetryDelay;
+  }
+  for (auto& [relayed_port, state] : allocations_) {
+    if (std::exchange(state.is_restart_due, false)) begin_restart(now, state);
+  }
   if (data_pair_.allocation == nullptr || now - data_pair_.allocation->payload_time >= kIdleAllocationTime)
     follow_newest_generation();
 }
@@ -189,8 +205,11 @@ IcePair IcePairSelector::select_pair(Instant now, const StunMessage& message) {
 }
 
 IcePair IcePairSelector::select_check_pair(Instant now, const std::string& username) {
-  if (const Generation* generation = find_generation(username)) {
+  if (Generation* generation = find_generation(username)) {
     if (generation->is_retired) return {};
+    if (!std::exchange(generation->has_peer_check, true))
+      begin_restart(now, allocations_[generation->pair.allocation->relayed_address.port]);
+    complete_restart(*generation);
     if (!generation->is_peer_moved || offered_port_ || now < return_time_) return get_pair(*generation);
     has_tested_return_ = !has_tested_return_;
     return has_tested_return_ ? get_state(*generation->pair.allocation).get_lowest_pair() : generation->pair;
@@ -200,7 +219,8 @@ IcePair IcePairSelector::select_check_pair(Instant now, const std::string& usern
   };
   if (std::ranges::any_of(generations_, has_fragment)) return {};
   // The peer has the fragment of a restart, which the client has not used yet.
-  for (auto& [relayed_port, state] : allocations_) begin_restart(now, state);
+  for (auto& [relayed_port, state] : allocations_)
+    state.has_restarted_for_check = state.has_restarted_for_check || begin_restart(now, state);
   return restart_deadline_ != kNever ? data_pair_ : IcePair{};
 }
 
@@ -213,7 +233,7 @@ IcePair IcePairSelector::select_response_pair(const TransactionId& id) {
     if (generation->is_retired) continue;
     if (get_pair(*generation) == transaction->pair) {
       generation->has_response = true;
-      restart_deadline_ = kNever;
+      complete_restart(*generation);
       if (!is_superseded) data_pair_ = transaction->pair;
       return transaction->pair;
     }

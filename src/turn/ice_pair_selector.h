@@ -67,6 +67,7 @@ class IcePairSelector {
     uint16_t network_cost = 0;
     bool is_peer_moved = false;
     bool has_response = false;
+    bool has_peer_check = false;
     // Only of a client that is not steered: it has sent a payload other than STUN.
     bool has_data = false;
     // The client gets nothing on it, so that it changes to the pairs of an ICE restart.
@@ -86,7 +87,10 @@ class IcePairSelector {
     std::optional<SocketAddress> lowest_peer;
     CandidateRank lowest_rank = CandidateRank::kFailover;
     bool is_lowest_peer_new = false;
-    bool has_had_restart = false;
+    // A check of the peer has begun a restart, which its repetitions must not do again.
+    bool has_restarted_for_check = false;
+    // A restart waits for restart_retry_time_.
+    bool is_restart_due = false;
     // Of the last check.
     std::string username;
   };
@@ -95,8 +99,9 @@ class IcePairSelector {
     return allocations_.at(allocation.relayed_address.port);
   }
   void update_lowest_peer(AllocationState& state, const IcePair& pair, CandidateRank rank, bool is_new);
-  // Does nothing unless the allocation of state replaces one that is in use.
-  void begin_restart(Instant now, AllocationState& state);
+  // Does nothing, and returns false, unless the allocation of state replaces one that is in use.
+  bool begin_restart(Instant now, AllocationState& state);
+  void complete_restart(const Generation& generation);
   void cancel_restart();
   // Returns false if the generation of the check is retired.
   bool admit_check(const IcePair& pair, const std::string& username);
@@ -120,6 +125,7 @@ class IcePairSelector {
   // While the client has not connected on the pairs of an ICE restart: its deadline, and the former data_pair_.
   Instant restart_deadline_ = kNever;
   IcePair retired_pair_;
+  Instant restart_retry_time_ = kDistantPast;
   // Both have the newest last.
   std::vector<Generation> generations_;
   std::deque<Transaction> transactions_;

@@ -249,8 +249,29 @@ TEST_F(TurnFailoverTest, IceRestartOfBothAgentsSilencesTheOldPair) {
   EXPECT_FALSE(is_check_answered(primary_, peer_.relayed_address));
   peer_.send_channel_data(make_check("own2:peer2", 3));
   EXPECT_TRUE(is_check_answered(successor, new_address, "peer2:own2"));
+  peer_.send_channel_data(make_check("own2:peer2", 4));
   send_media(mesh_, {&primary_, &peer_}, 10s);
   EXPECT_EQ(find_media_source(successor), new_address);
+}
+
+TEST_F(TurnFailoverTest, OldPairIsAnsweredWhileThePeerLacksTheAnswerToItsRestart) {
+  ASSERT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  TurnTestClient& successor = add_allocation(1, primary_, credential_);
+  ASSERT_EQ(successor.bind_channel(peer_.relayed_address), kNone);
+  const ByteVector check = make_check("peer2:own2", 3);
+  successor.send_channel_data(check);
+  mesh_.run_for(20ms);
+  peer_.send_channel_data(encode_stun(decode_stun(check).value().make_response()));
+  send_media(mesh_, {&primary_, &peer_}, 4200ms);
+  for (uint8_t transaction = 100; transaction < 104; ++transaction) {
+    peer_.send_channel_data(make_check("own:peer", transaction));
+    EXPECT_TRUE(has_arrived(primary_, make_check("own:peer", transaction)));
+    send_media(mesh_, {&primary_, &peer_}, 1s);
+  }
+  peer_.send_channel_data(make_check("own2:peer2", 4));
+  send_media(mesh_, {&primary_, &peer_}, 5s);
+  EXPECT_FALSE(is_check_answered(primary_, peer_.relayed_address));
+  EXPECT_TRUE(find_media_source(successor));
 }
 
 TEST_F(TurnFailoverTest, ClientsCheckShowsAnIceRestartOfAPeerWithItsFormerPorts) {
