@@ -6,6 +6,8 @@ namespace wovenline {
 namespace {
 
 constexpr size_t kMaxInstanceCount = 16;
+// Relays repeat the record of an instance within seconds, or after a partition.
+constexpr size_t kMaxMergedIdCount = 1024;
 
 void add_counts(ReceptionCounts& total, const ReceptionCounts& part) {
   for (size_t index = 0; index < kLayerCount; ++index) {
@@ -29,14 +31,25 @@ uint64_t count_on_time_packets(const ReceptionCounts& counts) {
   return std::accumulate(counts.on_time_packets.begin(), counts.on_time_packets.end(), uint64_t{0});
 }
 
+// One with final counts goes first, because no later record changes a merged instance.
+void ParticipantQuality::merge_instance() {
+  auto instance = std::find_if(instances_.begin() + 1, instances_.end(),
+                               [](const Instance& entry) { return entry.counts.is_final; });
+  if (instance == instances_.end()) instance = instances_.begin() + 1;
+  if (merged_ids_.size() == kMaxMergedIdCount) merged_ids_.erase(merged_ids_.begin());
+  merged_ids_.push_back(instance->id);
+  add_counts(instances_.front().counts, instance->counts);
+  instances_.erase(instance);
+  ++merged_instance_count_;
+}
+
 bool ParticipantQuality::add_record(const CallQuality& record) {
+  if (merged_instance_count_ > 0 &&
+      (record.instance_id == instances_.front().id || std::ranges::count(merged_ids_, record.instance_id) > 0))
+    return has_left_;
   auto instance = std::ranges::find(instances_, record.instance_id, &Instance::id);
   if (instance == instances_.end()) {
-    if (instances_.size() == kMaxInstanceCount) {
-      add_counts(instances_[1].counts, instances_[0].counts);
-      instances_.erase(instances_.begin());
-      ++merged_instance_count_;
-    }
+    if (instances_.size() == kMaxInstanceCount) merge_instance();
     instance = instances_.insert(instances_.end(), {record.instance_id});
   }
   const auto get_progress = [](const auto& snapshot) {

@@ -35,11 +35,13 @@ class ParticipantQuality {
   const std::vector<Instance>& get_instances() const { return instances_; }
 
  private:
+  void merge_instance();
   size_t count_reported_instances() const { return merged_instance_count_ + instances_.size(); }
 
   std::vector<Instance> instances_;
-  // The oldest instances, which are summed in the first element.
+  // Old instances that are summed in the first element, and the IDs of the last of them.
   uint32_t merged_instance_count_ = 0;
+  std::vector<uint32_t> merged_ids_;
   // The most instances that one instance of the peer has heard.
   uint32_t heard_instance_count_ = 0;
   bool has_left_ = false;

@@ -140,6 +140,17 @@ TEST_F(CallQualityTest, NodeWithAnEmptyDiskKnowsThatItMayLackAnOpening) {
   EXPECT_EQ(record["participants"][0]["quality"]["is_complete"], false);
 }
 
+TEST(ParticipantQualityTest, RepeatedRecordsOfManyInstancesCountOnce) {
+  constexpr uint32_t kInstanceCount = 40;
+  ParticipantQuality quality;
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    for (uint32_t id = 1; id <= kInstanceCount; ++id)
+      quality.add_record({.counts = {.on_time_packets = {10}, .is_final = true}, .instance_id = id});
+  }
+  EXPECT_EQ(quality.get_total().value().on_time_packets[0], 10 * kInstanceCount);
+  EXPECT_EQ(quality.count_sessions(), kInstanceCount);
+}
+
 TEST_F(CallQualityTest, TimeoutOfAnEarlierInstanceIsNotTheEnd) {
   report_session(2, kOngoing, make_counts(10, 10), 2);
   report_session(1, kLost, make_counts(100, 100));
