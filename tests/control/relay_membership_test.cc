@@ -1,5 +1,6 @@
 // Relays get their IDs from the ledger, expire, and return.
 #include "membership_fixture.h"
+#include "support/expected_failure.h"
 #include "support/limit_overflows.h"
 
 namespace wovenline {
@@ -103,6 +104,35 @@ TEST_F(RelayMembershipTest, RestoredCallEndsOnlyIfItsCallerHasMissedAHangUp) {
     EXPECT_EQ(has_call("one"), is_reopened);
     EXPECT_EQ(revoked_calls_[1].contains(record.call_id), !is_reopened);
   }
+}
+
+TEST_F(RelayMembershipTest, CallThatMovesBehindAPartitionIsExpectedToBeUnknownUntilItsEnd) {
+  const CallRecord record = execute_request(make_put("one")).record;
+  mesh_.set_running(2, false);
+  mesh_.get_report(2).active_calls = {{record.call_id}};
+  run_for(config_.get_relay_expiry_timeout() + 10s);
+  report_expected_failure(!has_call("one"), "K807: a live call that no report has listed gets 404 after an expiry");
+  end_partition();
+  EXPECT_TRUE(has_call("one"));
+}
+
+TEST_F(RelayMembershipTest, HangUpBeforeAnElectionIsExpectedToBeHiddenByARestoration) {
+  mesh_.set_running(2, false);
+  run_for(config_.get_relay_expiry_timeout() + 3s);
+  const CallRecord record = execute_request(make_put("one")).record;
+  LoadReport& report = mesh_.get_report(1);
+  report.ended_calls = {{record.call_id, 1}};
+  run_for(1s);
+  restart_leader();
+  run_for(40s);
+  ASSERT_FALSE(has_call("one"));
+  report.active_calls = {{record.call_id}};
+  run_for(8s);
+  report.status_changes = {{record.call_id, 0, StatusReason::kNoRelay}};
+  run_for(kLoadReportInterval);
+  report.status_changes = {};
+  run_for(14s);
+  report_expected_failure(has_call("one"), "K731: a call stays restored if an earlier leader saw its hang-up");
 }
 
 TEST_F(RelayMembershipTest, ReleasedCallThatTheBackendDeletesIsNotRestored) {
