@@ -19,6 +19,12 @@ constexpr uint32_t kMinReleaseDatagramCount = 12;
 // The host will stall again, so such a delay counts as no queue, up to this limit and for about kStallMemory.
 constexpr Duration kMaxStallDelay = 100ms;
 constexpr Duration kStallMemory = 4s;
+// A shorter standstill of the local clock is not told apart from jitter.
+constexpr Duration kMinStandstill = 10ms;
+// Jitter does not keep the delay high for this many acknowledgements.
+constexpr int kStandstillFeedbackCount = 16;
+// A standstill shortens the round trips of the datagrams that are under way.
+constexpr Duration kMaxShortenedTime = 1s;
 
 void append_sample(DeliverySample& sum, const DeliverySample& next) {
   sum.send_duration_us += next.send_duration_us;
@@ -38,7 +44,7 @@ void DeliverySampler::record_feedback(Instant now, const LinkFeedback& feedback,
                         .lost_bytes = feedback.lost_bytes + feedback.lost_passive_bytes};
   if (feedback.send_time > send_time_) {
     const Duration previous_delay = delay_;
-    track_delay(feedback);
+    track_delay(now, feedback);
     const Duration send_duration = feedback.send_time - std::exchange(send_time_, feedback.send_time);
     if (std::exchange(skips_sample_, false) || send_duration > kMaxSendGap) return;
     sample.send_duration_us = send_duration.count();
@@ -47,17 +53,37 @@ void DeliverySampler::record_feedback(Instant now, const LinkFeedback& feedback,
   }
   // A queue of a few packets varies, and so is learned as a little jitter.
   const Duration noise = 2 * jitter_ - std::min(jitter_ / 2, kMaxQueueJitter);
-  sample.queue_delay = std::max(delay_ - base_delay_ - noise - stall_delay_, 0us);
+  sample.queue_delay = std::max(delay_ - base_delay_ - standstill_.duration - noise - stall_delay_, 0us);
   append_sample(running_, sample);
 }
 
-void DeliverySampler::track_delay(const LinkFeedback& feedback) {
+void DeliverySampler::track_delay(Instant now, const LinkFeedback& feedback) {
   const Duration delay = feedback.peer_arrival_time - feedback.send_time.time_since_epoch();
   if (send_time_ == kDistantPast) delay_ = base_delay_ = delay;
+  track_standstill(now, feedback, delay);
   // The limit keeps a step or a growing queue from being learned as jitter.
   const Duration change = std::min(std::chrono::abs(delay - std::exchange(delay_, delay)), 2 * jitter_ + 2ms);
   jitter_ += (change - jitter_) / kJitterSmoothing;
   base_delay_ = std::min(base_delay_ + (feedback.send_time - send_time_) / kBaseRiseDivisor, delay);
+}
+
+// After the local clock has stood still, the delay seems longer for good, and the reverse delay shorter by as much.
+void DeliverySampler::track_standstill(Instant now, const LinkFeedback& feedback, Duration delay) {
+  // After a long silence, the feedback has only an earlier round trip.
+  const Duration elapsed = now - feedback.send_time;
+  const Duration reverse_delay = (elapsed > kMaxShortenedTime ? elapsed : feedback.round_trip_time) - delay;
+  const Duration min_duration = kMinStandstill + 4 * jitter_;
+  if (standstill_.duration == 0us) standstill_ = {Duration::max(), delay_, usual_reverse_delay_};
+  standstill_.duration =
+      std::min({standstill_.duration, delay - standstill_.delay, standstill_.reverse_delay - reverse_delay});
+  if (standstill_.duration <= min_duration) standstill_ = {};
+  if (standstill_.duration > 0us || reverse_delay > usual_reverse_delay_ - min_duration ||
+      feedback.send_time - usual_reverse_delay_time_ > kMaxShortenedTime) {
+    usual_reverse_delay_ = reverse_delay;
+    usual_reverse_delay_time_ = feedback.send_time;
+  }
+  if (standstill_.duration > 0us && ++standstill_.feedback_count == kStandstillFeedbackCount)
+    base_delay_ += std::exchange(standstill_, {}).duration;
 }
 
 // A stalled host releases its datagrams at once, and a queue no faster than the bottleneck.

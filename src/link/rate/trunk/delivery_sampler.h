@@ -23,7 +23,17 @@ class DeliverySampler {
   Duration get_jitter() const { return jitter_; }
 
  private:
-  void track_delay(const LinkFeedback& feedback);
+  // A rise of the one-way delay that the round trip does not share.
+  struct Standstill {
+    Duration duration{};
+    // From before it.
+    Duration delay{};
+    Duration reverse_delay{};
+    int feedback_count = 0;
+  };
+
+  void track_delay(Instant now, const LinkFeedback& feedback);
+  void track_standstill(Instant now, const LinkFeedback& feedback, Duration delay);
   void update_stall_delay(const DeliverySample& sample, Duration previous_queue_delay, DataRate send_rate);
 
   DeliverySample running_;
@@ -35,6 +45,11 @@ class DeliverySampler {
   // One-way delays, with the unknown offset of the peer's clock.
   Duration delay_{};
   Duration base_delay_{};
+  // The last reverse delay that a standstill has not shortened, and its send time.
+  Duration usual_reverse_delay_{};
+  Instant usual_reverse_delay_time_ = kDistantPast;
+  // It becomes a part of base_delay_ if it lasts. Its duration is zero without one.
+  Standstill standstill_;
   Duration jitter_{};
   Duration stall_delay_{};
   bool skips_sample_ = false;
