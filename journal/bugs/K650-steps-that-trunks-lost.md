@@ -3,7 +3,7 @@
 Figures are simulated.
 
 **Problem.** After [K611](K611-trunks-without-a-baseline.md), 3,000 new seeds of each clock search had no late packet. But a search sees a false bound only if a packet is near the deadline at that moment.
-The fixture of `tests/clock/` checks the proven age of every packet, and plays a case in 4 ms in place of 0.5 s. `experiments/random_clock_faults.patch` gives it random steps, reboots, restarts
+The fixture of `tests/clock/` checks the proven age of every packet, and plays a case in 4 ms in place of 0.5 s. A patch, which has since become `RandomClockFaultTest`, gives it random steps, reboots, restarts
 and route changes, of which only one region's clocks are false. Of 10,000 cases with three faults and a last route change, 168 had a proven age below the true one.
 
 **K650.** Steps and standstills shared one sum. A route change that moves delay from one direction to the other imitates a standstill, and subtracted itself from a real step.

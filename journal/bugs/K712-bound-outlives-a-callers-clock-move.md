@@ -16,20 +16,28 @@ that the kernel miscounted by 0.3 s did the same.
 | The peer's retained bounds, if the sender's clock gains time | Not told | The sender sets the header's wrong-rate code for 2 s, and for longer while the peer may miss it. Receivers of 0.3.0 obey it too. |
 | A TURN participant's receiver | Not told | Lowered by the standstills that its relay's trunks measure |
 
-A suspension shows as a time without a poll, so it needs no guess. After 1 s of that, no earlier exchange counts, and media waits for a new one. If the link
-that answers first did not exist before, the error is unknown and all retained bounds end. A gateway uses the same client.
+After a suspension, media waits for a new exchange, and any change of a delay since the last one counts as an error of the clock. If the link that answers first did not exist
+before, the error is unknown and all retained bounds end. Linux tells a suspension from a pause; elsewhere any 1 s without a poll counts as one. A gateway uses the same client.
 
 **Tests.** `CallerClockErrorTest`, `AccessClockTest`, `FlowClockTest.StaleTranslations*`, two of `FlowReceiverTest`, and
 `RandomClockFaultTest.MovesOfCallersClocksGiveNoFalseBound`. With the detection against recent samples, the report of moves, the restart after a suspension or the confirmed
 age switched off in turn, at least one of them fails. The three original cases deliver no late packet.
 
-**Cost.** After a pause of 1 s or more, media waits for one round trip to a relay. A call whose route gives no credit lives on its retained bound, and loses it if a
+**Cost.** After a suspension, media waits for one round trip to a relay. A call whose route gives no credit lives on its retained bound, and loses it if a
 caller's clock has moved, or if no link spans a suspension. For 2 s after a sender's jump its headers are not compressed.
 
 **What failed.** At first, a move on any link counted. A route change on the way to a standby in another region imitates one, and lowered the bounds of
 a healthy primary: 11 of 60 simulated seeds of one searched scenario fell under 98%, against 0 before. A standby's move now counts only if it becomes the primary
 before the old primary has had another exchange: 0 of 60.
 
-**What remains.** Between a receiver's standstill and its next exchange, the timestamps are those of a queue that has drained. Let the first packets that it reads have waited for *P*
+A model-run test of the first fix found two more regressions on real processes.
+
+| Regression | Cause | Change | Test |
+|---|---|---|---|
+| A pause of 1.2 s behind standing queues of 120 ms silenced a long call | Every pause counted as a suspension, and the new sample was compared with the best bounds | It is compared with the last sample, and only after a real suspension | `SuspensionBehindStandingQueuesKeepsTheBounds`, `CallClockTest` |
+| Queues that vary in both directions left 5 of 16 callers under 98% | Three samples underestimate such a link's variation | The threshold also has the fourth longest of 32 distances between samples | `QueuesThatVary*`: 238 of 2,000 seconds had a raised cost, and now 3 |
+
+**What remains.** In 2 of 20,000 random cases, a sender's clock had gained time, and a packet lost the notice of that on a link that was not measured yet. The traced case had one false proof.
+A standstill of under four times the usual change of a link's delays is not found, if it fits within the link's queue. Between a receiver's standstill and its next exchange, the timestamps are those of a queue that has drained. Let the first packets that it reads have waited for *P*
 in a world with a standstill, and in another let them arrive as a burst, after a queue of *P* has drained. The first of them has the same stamps in both, and in a third world
 without any fault. The property test allows an error of *P* for that time, and no more.

@@ -8,7 +8,7 @@ from it, and 481 packets of 450 ms were delivered.
 **Cause.** Only trunks learned of a dispute. The reading for callers had the report's error bound whatever the vote said.
 
 **Fix.** An access link is like a new trunk, which has no measurement from before the fault. During any dispute, the reading for callers has no error bound, which
-SDKs of 0.3.0 understand too. `AccessClock` then discards the claim that it has.
+SDKs of 0.3.0 understand too. If the dispute dates from the boot, `AccessClock` also discards the claim that it has.
 
 **Test.** `CallerClockMoveTest.RelayWithADisputedClockGivesACallerNoCredit` fails without the first part. The original case has no late packet.
 

@@ -14,25 +14,29 @@ OffsetInterval get_extension(const OffsetInterval& previous, const OffsetInterva
 
 void AccessClock::record_reading(Instant now, const RelayClockReading& reading, const CallClock& call_clock) {
   select_clock(reading.clock_id);
-  if (!reading.report.max_error) clock_.access_claim().discard_offset();
+  if (reading.revokes_reports) clock_.access_claim().discard_offset();
   update_offset(now, call_clock);
 }
 
 void AccessClock::add_exchange(Instant request_time, Instant now, const RelayClockReading& reading, Duration min_delay,
                                CallClock& call_clock) {
-  if (request_time < call_clock.resume_time) return;
+  if (request_time < std::max(call_clock.resume_time, request_time_) || request_time > now) return;
   record_reading(now, reading, call_clock);
   const OffsetInterval offset{reading.time - now, reading.time - request_time};
-  if (request_time_ < call_clock.resume_time) restart_after_suspension({request_time, now, offset}, call_clock);
-  clock_.cover_move(now, get_unapplied_move(call_clock));
-  asserted_bounds_.cover_move(now, get_unapplied_move(call_clock));
+  const OffsetInterval sample = ClockExchange{request_time, now, offset}.get_sample();
+  OffsetInterval move;
+  if (request_time_ < call_clock.resume_time) move = measure_suspension(now, sample, call_clock);
+  move = move.extend_to(get_unapplied_move(call_clock));
+  clock_.cover_move(now, move);
+  asserted_bounds_.cover_move(now, move);
+  last_sample_ = {sample, now};
   const std::optional<OffsetInterval> previous = clock_.get_bounds().get_interval(now);
   clock_.add_exchange({request_time, now, offset});
   if (previous && !clock_.has_rate_error()) record_move(now, *previous, call_clock);
   // A new call sends its first packets when it has an offset, which is after their stamps.
   if (!previous) first_stamp_time_ = call_clock.has_sent_packet ? now : kDistantPast;
   move_sum_ = call_clock.move_sum;
-  request_time_ = std::max(request_time_, request_time);
+  request_time_ = request_time;
   if (min_delay > 0us) asserted_bounds_.add_exchange({request_time, now, offset.widen_by(-min_delay)});
   if (call_clock.application_report)
     clock_.add_reports(to_report(call_clock.application_report->get_offset_at(now)), reading.report);
@@ -60,14 +64,18 @@ void AccessClock::select_clock(uint32_t clock_id) {
   clock_id_ = clock_id;
 }
 
-// The delays may have changed too, so the earlier bounds could hide the error.
-void AccessClock::restart_after_suspension(const ClockExchange& exchange, CallClock& call_clock) {
-  if (std::exchange(call_clock.awaits_exchange, false)) {
-    const std::optional<OffsetInterval> previous = clock_.get_bounds().get_interval(exchange.reply_time);
-    call_clock.record_move(exchange.reply_time, previous ? get_extension(*previous, exchange.get_sample())
-                                                         : OffsetInterval{}.widen_by(kUnknownClockMove));
+// The delays may have changed too, so any change of a bound since the last exchange can be an error of the clock.
+OffsetInterval AccessClock::measure_suspension(Instant now, const OffsetInterval& sample, CallClock& call_clock) {
+  OffsetInterval move = OffsetInterval{}.widen_by(kUnknownClockMove);
+  if (last_sample_) {
+    const OffsetInterval last = last_sample_->get_offset_at(now);
+    const auto [min, max] = std::minmax({sample.min - last.min, sample.max - last.max, 0us});
+    move = {min, max};
   }
-  select_clock(std::exchange(clock_id_, 0));
+  if (std::exchange(call_clock.awaits_exchange, false)) call_clock.record_move(now, move);
+  // The application's report has moved with the clock.
+  clock_.access_claim() = {};
+  return move;
 }
 
 void AccessClock::update_offset(Instant now, const CallClock& call_clock) {

@@ -30,8 +30,8 @@ class AccessClock {
   void select_clock(uint32_t clock_id);
   // previous are the bounds before the last exchange.
   void record_move(Instant now, const OffsetInterval& previous, const CallClock& call_clock);
-  // Discards all exchanges, and tells call_clock by how much the suspension may have been miscounted.
-  void restart_after_suspension(const ClockExchange& exchange, CallClock& call_clock);
+  // Returns by how much the suspension may have been miscounted. The first link to know that tells call_clock.
+  OffsetInterval measure_suspension(Instant now, const OffsetInterval& sample, CallClock& call_clock);
   OffsetInterval get_unapplied_move(const CallClock& call_clock) const {
     return {call_clock.move_sum.min - move_sum_.min, call_clock.move_sum.max - move_sum_.max};
   }
@@ -40,6 +40,7 @@ class AccessClock {
   uint32_t clock_id_ = 0;
   LinkClock clock_{LinkClock::Role::kSender};
   OffsetBounds asserted_bounds_;
+  std::optional<RelativeInterval> last_sample_;
   LinkOffset offset_;
   // The part of CallClock::move_sum that clock_ includes.
   OffsetInterval move_sum_;

@@ -65,7 +65,11 @@ LinkOffset LinkClock::get_offset(Instant now, const std::optional<OffsetInterval
   const OffsetInterval proven = *measured + cover;
   const OffsetInterval claimed =
       combine_claims(limit_claim(claim_.get_offset(now), proven), limit_claim(asserted, proven));
-  const OffsetInterval trusted = claimed.extend_to(cover.shift_by(measured->get_midpoint()));
+  // If they have changed too, the wall clocks may show the offset from before the move or the one after it, and a probe
+  // that has waited shows only a part of it. Otherwise they take the move for a change of the route.
+  const Duration claim_error = now - claim_.get_change_time() < 2 * kExchangeLifetime ? 2 * cover.get_width() : 0us;
+  const OffsetInterval trusted =
+      claimed.widen_by(claim_error).extend_to(cover.shift_by(measured->get_midpoint())).intersect_with(proven);
   return {.proven = proven,
           .trusted = trusted,
           .margin = std::max(trusted.max - claimed.min, cover.get_width()),

@@ -1,6 +1,7 @@
 #include "clock/offset_bounds.h"
 
 #include <span>
+#include <utility>
 
 namespace wovenline {
 namespace {
@@ -36,8 +37,19 @@ void OffsetBounds::add_exchange(const ClockExchange& exchange) {
     record_move(now, next.min < previous.min ? std::min(exchange.request_time + sample.get_width(), now) : now);
   }
   bounds_ = {next, now};
+  if (sample_count_ > 0)
+    recent_distances_.at(sample_count_ % recent_distances_.size()) =
+        sample.get_distance_to(recent_samples_.front().sample);
   std::shift_right(recent_samples_.begin(), recent_samples_.end(), 1);
-  recent_samples_.front() = {sample, next};
+  recent_samples_.front() = {sample, next, find_variation()};
+  ++sample_count_;
+}
+
+// A change of the route, or a standstill, gives up to three long distances.
+Duration OffsetBounds::find_variation() const {
+  std::array<Duration, 4> longest{};
+  std::ranges::partial_sort_copy(recent_distances_, longest, std::greater{});
+  return longest.back();
 }
 
 void OffsetBounds::cover_move(Instant now, const OffsetInterval& move) {
@@ -51,21 +63,27 @@ void OffsetBounds::record_move(Instant now, Instant move_time) {
   move_time_ = move_time;
 }
 
-// After a delay has grown, a moved sample can still contain the bounds. The last exchange may span the move, so the
-// reference is the exchanges before it.
-OffsetInterval OffsetBounds::cover_hidden_move(const OffsetInterval& bounds, const OffsetInterval& sample) const {
-  if (!recent_samples_.back() || !recent_samples_[1]) return bounds;
-  const RecentSample& newest = *recent_samples_[1];
-  OffsetInterval best = newest.sample;
-  OffsetInterval worst = newest.sample;
-  for (const std::optional<RecentSample>& recent : std::span(recent_samples_).subspan(2)) {
-    best = best.intersect_with(recent.value_or(newest).sample);
-    worst = worst.extend_to(recent.value_or(newest).sample);
+// After a delay has grown, a moved sample can still contain the bounds. The last exchanges may span the move, so the
+// reference is any three consecutive ones before them.
+OffsetInterval OffsetBounds::cover_hidden_move(OffsetInterval bounds, const OffsetInterval& sample) const {
+  constexpr size_t kReferenceCount = 3;
+  const std::span known = std::span(recent_samples_).first(std::min(sample_count_, recent_samples_.size()));
+  for (size_t index = 1; index + kReferenceCount <= known.size(); ++index) {
+    OffsetInterval best = known[index].sample;
+    OffsetInterval worst = best;
+    for (const RecentSample& recent : known.subspan(index, kReferenceCount)) {
+      best = best.intersect_with(recent.sample);
+      worst = worst.extend_to(recent.sample);
+    }
+    const Duration move = best.get_displacement_to(sample);
+    // Queues that vary in both directions often imitate a move.
+    const Duration jitter = std::max(worst.get_width() - best.get_width(), 2 * known[index].variation);
+    if (std::chrono::abs(move) <= kMoveTolerance + jitter) continue;
+    const OffsetInterval extended = bounds.extend_to(known[index].bounds.shift_by(move));
+    // A move that the bounds already cover must not count again.
+    if (extended.get_width() > bounds.get_width() + kMoveTolerance) bounds = extended;
   }
-  const Duration jitter = worst.get_width() - best.get_width();
-  const Duration move = best.get_displacement_to(sample);
-  if (std::chrono::abs(move) <= kMoveTolerance + jitter) return bounds;
-  return bounds.extend_to(newest.bounds.shift_by(move));
+  return bounds;
 }
 
 // A standstill of the local clock shortens the round trip that contains it, and improves only the lower bound.
@@ -80,8 +98,10 @@ void OffsetBounds::update_round_trip_time(const ClockExchange& exchange, const O
   if (is_independent)
     plausible = std::min(plausible, independent_exchange_.get_sample().get_width() - kJitterTolerance);
   if (exchange.request_time - start_time_ < kInitialPeriod) plausible = 0us;
-  needs_confirmation_ = sample.get_width() < plausible - kJitterTolerance;
-  if (is_independent || needs_confirmation_) independent_exchange_ = exchange;
+  const bool needed_confirmation =
+      std::exchange(needs_confirmation_, sample.get_width() < plausible - kJitterTolerance);
+  // Probes can follow each other within a round trip, and then none would be independent of its predecessor.
+  if (is_independent || (needs_confirmation_ && !needed_confirmation)) independent_exchange_ = exchange;
   min_round_trip_time_ = std::clamp(sample.get_width(), std::max(plausible, 0us), known);
 }
 

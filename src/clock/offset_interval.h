@@ -42,6 +42,9 @@ struct OffsetInterval {
     const auto [least, greatest] = std::minmax({other.min - min, other.max - max});
     return std::clamp(0us, least, greatest);
   }
+  Duration get_distance_to(const OffsetInterval& other) const {
+    return std::chrono::abs(min - other.min) + std::chrono::abs(max - other.max);
+  }
   OffsetInterval operator+(const OffsetInterval& other) const { return {min + other.min, max + other.max}; }
   OffsetInterval operator-(const OffsetInterval& other) const { return {min - other.max, max - other.min}; }
   bool operator==(const OffsetInterval&) const = default;

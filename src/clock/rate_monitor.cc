@@ -1,6 +1,7 @@
 #include "clock/rate_monitor.h"
 
 #include <cmath>
+#include <utility>
 
 namespace wovenline {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 constexpr int kRequiredDisplacementCount = 3;
 // Above the timestamp noise of a short link.
 constexpr Duration kMinDisplacement = 2ms;
+// Jitter delays the displacement of a wrong rate by less.
+constexpr Duration kMinJump = 20ms;
 // Covers the jitter in a measured rate.
 constexpr double kRateSafetyFactor = 1.5;
 // No packet is provable on a clock that is further off.
@@ -21,6 +24,7 @@ void ClockRateMonitor::add_exchange(const ClockExchange& exchange, const OffsetB
   const std::optional<OffsetInterval> current = bounds.get_interval(now);
   if (!current) return;
   if (!reference_) reference_ = {*current, now};
+  const RelativeInterval last = std::exchange(last_bounds_, RelativeInterval{*current, now}).value_or(*reference_);
   const Duration elapsed = now - reference_->time;
   if (elapsed <= 0us) return;
   // An error is found before it exceeds half of the round trip, by which the bounds of a symmetric link are too wide.
@@ -28,7 +32,12 @@ void ClockRateMonitor::add_exchange(const ClockExchange& exchange, const OffsetB
       std::max(bounds.get_min_round_trip_time() / (2 * kRequiredDisplacementCount), kMinDisplacement);
   const Duration drift = get_max_relative_drift(elapsed);
   const Duration displacement = reference_->offset.get_displacement_to(*current);
-  if (std::chrono::abs(displacement) > threshold + drift) {
+  // A rate spreads its displacement over time, so several standstills do not add up to one.
+  const Duration jump = std::chrono::abs(last.offset.get_displacement_to(*current));
+  if (jump > kMinJump && 4 * jump > 3 * std::chrono::abs(displacement) && 3 * (now - last.time) < elapsed) {
+    displacement_count_ = 0;
+    reference_ = {*current, now};
+  } else if (std::chrono::abs(displacement) > threshold + drift) {
     const double rate = to_seconds(displacement) / to_seconds(elapsed);
     displacement_count_ = rate * last_rate_ > 0 ? std::min(displacement_count_ + 1, kRequiredDisplacementCount) : 1;
     if (displacement_count_ == kRequiredDisplacementCount)

@@ -16,6 +16,7 @@ class ClockRateMonitor {
  private:
   // The bounds at the end of the last displacement.
   std::optional<RelativeInterval> reference_;
+  std::optional<RelativeInterval> last_bounds_;
   // The consecutive displacements in one direction, and the signed rate of the last.
   int displacement_count_ = 0;
   double last_rate_ = 0;

@@ -48,7 +48,8 @@ RelayClockReading HostClockSnapshot::create_reading(Instant now) const {
 
 RelayClockReading HostClockSnapshot::create_caller_reading(Instant now) const {
   RelayClockReading result = create_reading(now);
-  if (is_report_disputed) result.report.max_error.reset();
+  if (dispute != ReportDispute::kNone) result.report.max_error.reset();
+  result.revokes_reports = dispute >= ReportDispute::kSinceBoot;
   return result;
 }
 
@@ -95,7 +96,9 @@ std::vector<OffsetInterval> RelayClocks::collect_neighbour_reports(Instant now) 
 }
 
 void RelayClocks::update_snapshot(Instant now) {
-  host_.select_report(now, collect_neighbour_reports(now));
+  const bool has_baseline = std::ranges::any_of(
+      trunks_, [](const auto& entry) { return entry.second.baseline_origin == BaselineOrigin::kLocalReboot; });
+  host_.select_report(now, collect_neighbour_reports(now), has_baseline);
   snapshot_.reading.time = now;
   snapshot_.reading.report = host_.get_report(now);
   if (!config_.trusts_wall_clock) snapshot_.reading.report.max_error.reset();
@@ -103,11 +106,12 @@ void RelayClocks::update_snapshot(Instant now) {
   for (const auto& [neighbour, trunk] : trunks_) vote.add_evidence(collect_evidence(now, trunk));
   const ReportDispute previous_dispute = dispute_;
   dispute_ = std::max(vote.get_dispute(), now < vote_time_ ? ReportDispute::kAwaitingNeighbours : ReportDispute::kNone);
+  is_dispute_inherited_ = dispute_ > ReportDispute::kInherited && vote.is_dispute_inherited();
   if (dispute_ != previous_dispute) {
     for (auto& [neighbour, trunk] : trunks_) trunk.probe_time = kDistantPast;
   }
   // A relay without neighbours has no vote to wait for.
-  snapshot_.is_report_disputed = dispute_ != ReportDispute::kNone && vote_time_ != kNever;
+  snapshot_.dispute = vote_time_ != kNever ? dispute_ : ReportDispute::kNone;
   snapshot_.condition = find_condition(now, vote);
 }
 
@@ -139,7 +143,9 @@ TrunkEvidence RelayClocks::collect_evidence(Instant now, const Trunk& trunk) con
   const bool has_unknown_step =
       !trunk.announced_step.contains(0us) && !trunk.announced_step.overlaps({report.min_step, report.max_step});
   // An inherited dispute is not passed on, so it ends with the measured one.
-  evidence.has_disputed_source = is_source && (has_unknown_step || trunk.remote_dispute > ReportDispute::kInherited);
+  evidence.has_disputed_source =
+      is_source &&
+      (has_unknown_step || (trunk.remote_dispute > ReportDispute::kInherited && !trunk.is_remote_dispute_inherited));
   return evidence;
 }
 
@@ -204,7 +210,10 @@ std::optional<ClockProbe> RelayClocks::poll_probe(Instant now, const Remote& rem
 }
 
 ClockProbe RelayClocks::create_probe(Instant now) const {
-  ClockProbe probe{.reading = snapshot_.create_reading(now), .requests_reply = true, .dispute = dispute_};
+  ClockProbe probe{.reading = snapshot_.create_reading(now),
+                   .requests_reply = true,
+                   .dispute = dispute_,
+                   .is_dispute_inherited = is_dispute_inherited_};
   const Instant snapshot_time = snapshot_.reading.time;
   const std::optional<OffsetInterval> kernel_report = host_.get_kernel_report(snapshot_time);
   if (!kernel_report || !config_.trusts_wall_clock) return probe;
@@ -292,6 +301,7 @@ void RelayClocks::add_exchange(Instant now, Trunk& trunk, const ClockProbe& prob
   }
   trunk.announced_step = {probe.reading.report.min_step, probe.reading.report.max_step};
   trunk.remote_dispute = probe.dispute;
+  trunk.is_remote_dispute_inherited = probe.is_dispute_inherited;
   vote_time_ = std::min(vote_time_, now + kBaselineWaitTime);
 
   const bool had_kernel_report = trunk.kernel_report.has_value();

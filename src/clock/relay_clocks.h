@@ -24,8 +24,8 @@ struct RelayClocksConfig {
 struct HostClockSnapshot {
   RelayClockReading reading;
   ClockCondition condition = ClockCondition::kHealthy;
-  // An access link has no measurement from before the fault, so the report must give it no credit.
-  bool is_report_disputed = false;
+  // An access link may have no measurement from before the fault, so a disputed report gives it no credit.
+  ReportDispute dispute = ReportDispute::kNone;
   // The sum of the times for which the local clock may have stood still.
   Duration lost_time{};
 
@@ -81,6 +81,7 @@ class RelayClocks {
     // From the neighbour's last probe.
     OffsetInterval announced_step;
     ReportDispute remote_dispute = ReportDispute::kNone;
+    bool is_remote_dispute_inherited = false;
   };
 
   // nullptr if the neighbour has named another clock since.
@@ -103,6 +104,7 @@ class RelayClocks {
   HostClock host_;
   HostClockSnapshot snapshot_;
   ReportDispute dispute_ = ReportDispute::kNone;
+  bool is_dispute_inherited_ = false;
   // When the neighbours' baselines have had time to arrive. kNever before the first exchange of this clock.
   Instant vote_time_ = kNever;
   std::map<RelayId, Trunk> trunks_;

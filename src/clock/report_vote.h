@@ -27,6 +27,7 @@ class ReportVote {
     baselines_.add_result(is_baseline_invalid ? Result::kContradictory : evidence.baseline);
     if (evidence.baseline == Result::kConsistent || evidence.indicates_false_clock)
       conclusive_baselines_.add_result(evidence.baseline);
+    if (!is_baseline_invalid || evidence.baseline != Result::kConsistent) own_baselines_.add_result(evidence.baseline);
     histories_.add_result(evidence.history);
     sources_.add_result(evidence.has_disputed_source ? Result::kContradictory : evidence.history);
   }
@@ -36,6 +37,8 @@ class ReportVote {
     if (histories_.is_disputed()) return ReportDispute::kSinceStandstill;
     return sources_.is_disputed() ? ReportDispute::kInherited : ReportDispute::kNone;
   }
+  // Whether the dispute rests only on those of neighbours.
+  bool is_dispute_inherited() const { return !own_baselines_.is_disputed() && !histories_.is_disputed(); }
   // Whether the local clock is the probable cause of the dispute. This decides the status, and not the credit.
   bool indicates_false_clock() const { return conclusive_baselines_.is_disputed() || histories_.is_disputed(); }
 
@@ -54,6 +57,7 @@ class ReportVote {
   };
 
   VoteCount baselines_;
+  VoteCount own_baselines_;
   VoteCount conclusive_baselines_;
   VoteCount histories_;
   VoteCount sources_;

@@ -1,5 +1,6 @@
 #include "clock/wall_clock_claim.h"
 
+#include <span>
 #include <utility>
 
 namespace wovenline {
@@ -11,19 +12,28 @@ constexpr Duration kDelayTolerance = 5ms;
 constexpr Duration kUsualWallClockError = 5ms;
 // Wall clocks that are this close to a baseline have reproduced it.
 constexpr Duration kBaselineTolerance = 2ms;
+// A queue in the least round trip can be this many times the jitter of a few samples.
+constexpr int kJitterFactor = 3;
+constexpr size_t kMinDistanceCount = 5;
+constexpr size_t kMinRepeatCount = 3;
 
 bool is_same_route(Duration earlier_round_trip_time, Duration round_trip_time) {
   return std::chrono::abs(round_trip_time - earlier_round_trip_time) <=
          4 * kDelayTolerance + earlier_round_trip_time / 10;
 }
 
+// The offsets at which the incoming delay, and the outgoing delay, would be unchanged.
+OffsetInterval get_unchanged_offsets(const LinkDelays& baseline, const OffsetInterval& measured) {
+  const auto [min, max] = std::minmax({measured.min + baseline.incoming, measured.max - baseline.outgoing});
+  return {min, max};
+}
+
 // Whether, at the reported offset, one of the two delays or their difference equals that of baseline.
 bool matches_route_change(const LinkDelays& baseline, const OffsetInterval& reported, const OffsetInterval& measured) {
-  const Duration incoming_offset = measured.min + baseline.incoming;
-  const Duration outgoing_offset = measured.max - baseline.outgoing;
+  const OffsetInterval unchanged = get_unchanged_offsets(baseline, measured);
   const OffsetInterval tolerated = reported.widen_by(baseline.excess_error + kDelayTolerance);
-  return reported.overlaps(measured) && (tolerated.contains(incoming_offset) || tolerated.contains(outgoing_offset) ||
-                                         tolerated.contains(incoming_offset + (outgoing_offset - incoming_offset) / 2));
+  return reported.overlaps(measured) && (tolerated.contains(unchanged.min) || tolerated.contains(unchanged.max) ||
+                                         tolerated.contains(unchanged.get_midpoint()));
 }
 
 }  // namespace
@@ -32,23 +42,65 @@ bool matches_route_change(const LinkDelays& baseline, const OffsetInterval& repo
 void WallClockClaim::add_exchange(const ClockExchange& exchange, const OffsetBounds& bounds) {
   const Instant now = exchange.reply_time;
   const OffsetInterval sample = exchange.get_sample();
-  last_round_trip_time_ = sample.get_width();
-  if (std::chrono::abs(sample.get_width() - bounds.get_min_round_trip_time()) > kDelayTolerance) return;
-  const std::optional<RelativeInterval> previous = std::exchange(fast_sample_, RelativeInterval{sample, now});
-  if (!previous || !last_report_ ||
-      std::chrono::abs(sample.get_width() - previous->offset.get_width()) > 2 * kDelayTolerance) {
-    return;
+  const std::optional<OffsetInterval> last_sample = std::exchange(last_sample_, sample);
+  const Duration distance = last_sample ? last_sample->get_distance_to(sample) : 24h;
+  if (last_sample) recent_distances_.at(distance_count_++ % recent_distances_.size()) = distance;
+  const std::optional<Duration> jitter = find_jitter();
+  const Duration tolerance = kDelayTolerance + std::min(jitter.value_or(0us), 2 * kDelayTolerance);
+  repeat_count_ = distance <= kDelayTolerance + tolerance ? repeat_count_ + 1 : 0;
+  const bool is_fast = std::chrono::abs(sample.get_width() - bounds.get_min_round_trip_time()) <= tolerance;
+  if (!is_fast && jitter > 2 * kDelayTolerance) return;
+  const auto has_same_width = [&](const std::optional<RelativeInterval>& reference) {
+    return reference && std::chrono::abs(sample.get_width() - reference->offset.get_width()) <= 2 * kDelayTolerance;
+  };
+  auto& [fast, repeated] = references_;
+  const std::optional<RelativeInterval> reference =
+      has_same_width(fast) && (is_fast || !has_same_width(repeated)) ? fast : repeated;
+  const bool is_comparable = has_same_width(reference);
+  if (reference && is_comparable && last_report_ &&
+      std::chrono::abs(reference->get_offset_at(now).get_displacement_to(sample)) > 2 * kDelayTolerance) {
+    if (!jitter) return;
+    // With jitter, even the least round trip so far includes a queue, which can be in either direction.
+    if (std::chrono::abs(sample.get_midpoint() - reference->offset.get_midpoint()) > kJitterFactor * *jitter) {
+      record_standstill(now, *reference, sample);
+    }
   }
-  if (std::chrono::abs(previous->get_offset_at(now).get_displacement_to(sample)) <= 2 * kDelayTolerance) return;
-  const Duration distance = sample.get_midpoint() - previous->offset.get_midpoint();
+  // The exchanges that span a standstill repeat each other too, but not as often.
+  if (is_fast || is_comparable || repeat_count_ >= kMinRepeatCount) (is_fast ? fast : repeated) = {sample, now};
+}
+
+// The median distance between consecutive samples, so that a delayed probe or a change of the route does not count.
+std::optional<Duration> WallClockClaim::find_jitter() const {
+  if (distance_count_ < kMinDistanceCount) return std::nullopt;
+  auto distances = recent_distances_;
+  const std::span known = std::span(distances).first(std::min(distance_count_, distances.size()));
+  std::ranges::sort(known);
+  return known[known.size() / 2];
+}
+
+void WallClockClaim::record_standstill(Instant now, const RelativeInterval& previous, const OffsetInterval& sample) {
+  change_time_ = now;
+  end_confirmed_baseline(now);
+  const Duration distance = sample.get_midpoint() - previous.offset.get_midpoint();
+  for (std::optional<RelativeInterval>& reference : references_) {
+    if (reference) reference->offset = reference->offset.shift_by(distance);
+  }
   if (accepted_) accepted_->offset = accepted_->offset.extend_to(accepted_->offset.shift_by(distance));
   const OffsetInterval standstill = OffsetInterval::from_point(-distance).widen_by(kDelayTolerance);
   const OffsetInterval step_sum = steps_.get_sum(now);
   // Only a later step corrects a standstill, so an earlier one of the same size must not cancel.
-  const bool has_earlier_step = !step_sum.contains(standstill_sum_) && steps_.get_step_time() <= previous->time;
+  const bool has_earlier_step = !step_sum.contains(standstill_sum_) && steps_.get_step_time() <= previous.time;
   if (has_earlier_step && (step_sum + standstill).contains(0us)) return;
   steps_.add_step(now, standstill);
   standstill_sum_ -= distance;
+  (distance > 0us ? standstill_range_.max : standstill_range_.min) += distance;
+}
+
+void WallClockClaim::end_confirmed_baseline(Instant now) {
+  if (confirmed_offset_ && last_report_ &&
+      last_report_->get_offset_at(now).overlaps(confirmed_offset_->get_offset_at(now)))
+    baseline_.reset();
+  confirmed_offset_.reset();
 }
 
 void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, const OffsetInterval& earlier_step,
@@ -68,17 +120,32 @@ void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, c
     steps_.add_step(now, earlier_step);
   }
   steps_.compare_offsets(now, expected, offset);
+  if (!expected.overlaps(offset) || !earlier_step.contains(0us)) {
+    change_time_ = now;
+    if (!expected.overlaps(offset)) end_confirmed_baseline(now);
+    confirmed_offset_.reset();
+  }
   if (!last_report_ || !last_report_->supersedes(offset, now)) last_report_ = reported;
   if (accepted_ && !accepted_->get_offset_at(now).overlaps(measured)) accepted_.reset();
   if (baseline_ && now > baseline_->expiry_time) baseline_.reset();
 
   const std::optional<OffsetInterval> claim =
-      baseline_ ? cover_baseline(baseline_->delays, offset, measured) : cover_steps(now, offset, measured);
-  if (steps_.get_sum(now) == OffsetInterval{}) standstill_sum_ = {};
+      baseline_ ? cover_baseline(now, baseline_->delays, offset, measured) : cover_steps(now, offset, measured);
+  if (steps_.get_sum(now) == OffsetInterval{}) {
+    standstill_sum_ = {};
+    standstill_range_ = {};
+  }
   is_report_contradicted_ =
       !claim || !claim->overlaps(offset) || claim->get_width() > offset.get_width() + 2 * kDelayTolerance;
   is_explained_by_route_change_ = baseline_ && matches_route_change(baseline_->delays, offset, measured);
+  covers_last_report_ = steps_.get_sum(now) != OffsetInterval{} && last_report_->get_offset_at(now).overlaps(measured);
   if (claim && (!accepted_ || !has_history(now) || !accepted_->supersedes(*claim, now))) accepted_ = {*claim, now};
+}
+
+std::optional<OffsetInterval> WallClockClaim::get_offset(Instant now) const {
+  if (!accepted_) return std::nullopt;
+  const OffsetInterval offset = accepted_->get_offset_at(now);
+  return covers_last_report_ && last_report_ ? offset.extend_to(last_report_->get_offset_at(now)) : offset;
 }
 
 // A step that both ends take cancels, whatever the time between the two. Until then, either time can be the true one.
@@ -96,47 +163,72 @@ std::optional<OffsetInterval> WallClockClaim::cover_steps(Instant now, const Off
     cover_if_possible(reported.shift_by(-standstill_sum_));
     cover_if_possible(reported.shift_by(standstill_sum_) - step_sum);
   }
+  // Of two standstills in opposite directions, one can be a change of the route.
+  if (has_standstill && standstill_range_.min < 0us && standstill_range_.max > 0us)
+    cover_if_possible(reported + standstill_range_);
   if (claim) return reported.overlaps(measured) || has_standstill ? claim->extend_to(reported) : *claim;
   if (!reported.overlaps(measured)) return std::nullopt;
   steps_ = {};
   return reported;
 }
 
-std::optional<OffsetInterval> WallClockClaim::cover_baseline(const LinkDelays& delays, const OffsetInterval& reported,
+std::optional<OffsetInterval> WallClockClaim::cover_baseline(Instant now, const LinkDelays& delays,
+                                                             const OffsetInterval& reported,
                                                              const OffsetInterval& measured) {
   // The time before a step was not confirmed either.
   steps_ = {};
+  if (!reported.overlaps(measured)) return std::nullopt;
+  const std::optional<Duration> disagreement = match_baseline(delays, reported, measured);
+  if (disagreement && *disagreement <= kBaselineTolerance) {
+    confirmed_offset_ = {get_unchanged_offsets(delays, measured).widen_by(delays.excess_error + kBaselineTolerance),
+                         now};
+    if (reported.get_width() <= 2 * (kUsualWallClockError + delays.excess_error)) baseline_.reset();
+  } else if (confirmed_offset_ && confirmed_offset_->get_offset_at(now).overlaps(reported)) {
+    return reported;
+  }
+  // Jitter hides a part of a small error.
+  return disagreement ? std::optional(reported.widen_by(2 * *disagreement)) : std::nullopt;
+}
+
+bool WallClockClaim::has_baseline_route(const LinkDelays& delays) const {
+  return std::chrono::abs(get_last_round_trip_time() - delays.incoming - delays.outgoing) <= 2 * kDelayTolerance;
+}
+
+std::optional<Duration> WallClockClaim::match_baseline(const LinkDelays& delays, const OffsetInterval& reported,
+                                                       const OffsetInterval& measured) const {
   const Duration round_trip_time = delays.incoming + delays.outgoing;
   // measured keeps the width of an earlier, shorter route.
-  if (!is_same_route(round_trip_time, measured.get_width()) || !is_same_route(round_trip_time, last_round_trip_time_) ||
-      !reported.overlaps(measured)) {
+  if (!is_same_route(round_trip_time, measured.get_width()) ||
+      !is_same_route(round_trip_time, get_last_round_trip_time()))
     return std::nullopt;
-  }
-  // The offsets at which the incoming delay, and the outgoing delay, would be unchanged.
-  const auto [min, max] = std::minmax({measured.min + delays.incoming, measured.max - delays.outgoing});
+  const OffsetInterval unchanged = get_unchanged_offsets(delays, measured);
   // Opposite changes of the delays can hide any part of an error, so a contradiction does not bound that error.
-  if (max - min > 2 * kDelayTolerance ||
-      !reported.overlaps(OffsetInterval{min, max}.widen_by(delays.excess_error + kDelayTolerance))) {
+  if (unchanged.get_width() > 2 * kDelayTolerance ||
+      !reported.overlaps(unchanged.widen_by(delays.excess_error + kDelayTolerance))) {
     return std::nullopt;
   }
-  const Duration disagreement =
-      std::max({reported.min - min - delays.excess_error, max - reported.max - delays.excess_error, 0us});
-  // Jitter hides a part of a small error.
-  const OffsetInterval claim = reported.widen_by(2 * disagreement);
-  if (disagreement <= kBaselineTolerance && reported.get_width() <= 2 * (kUsualWallClockError + delays.excess_error))
-    baseline_.reset();
-  return claim;
+  return std::max(
+      {reported.min - unchanged.min - delays.excess_error, unchanged.max - reported.max - delays.excess_error, 0us});
 }
 
 std::optional<LinkBaseline> WallClockClaim::create_baseline(const OffsetBounds& bounds,
                                                             const std::optional<OffsetInterval>& current_route) const {
-  if (baseline_ || !accepted_) return baseline_;
+  if ((baseline_ && (!confirmed_offset_ || has_baseline_route(baseline_->delays))) || !accepted_) return baseline_;
   std::optional<OffsetInterval> measured = bounds.get_interval(accepted_->time);
   if (!measured) return std::nullopt;
   // The bounds of a shorter route outlast it by many minutes.
-  if (current_route && !is_same_route(measured->get_width(), current_route->get_width())) measured = current_route;
-  const Duration offset = accepted_->offset.get_midpoint();
-  const Duration excess_error = std::max(accepted_->offset.get_width() / 2 - kUsualWallClockError, 0us);
+  if (current_route && current_route->get_distance_to(*measured) > 2 * kDelayTolerance) measured = current_route;
+  OffsetInterval claim = accepted_->offset;
+  // A baseline that covered both times would confirm either. It has the time before the steps and standstills.
+  const OffsetInterval step_sum = steps_.get_sum(accepted_->time);
+  if (last_report_ && !step_sum.contains(0us)) {
+    const OffsetInterval earlier = last_report_->get_offset_at(accepted_->time).shift_by(-step_sum.get_midpoint());
+    if (earlier.overlaps(claim) && is_narrower(earlier, claim)) claim = earlier;
+  }
+  if (baseline_ && confirmed_offset_)
+    claim = std::min(claim, confirmed_offset_->get_offset_at(accepted_->time), is_narrower);
+  const Duration offset = claim.get_midpoint();
+  const Duration excess_error = std::max(claim.get_width() / 2 - kUsualWallClockError, 0us);
   return LinkBaseline{{offset - measured->min, measured->max - offset, excess_error},
                       accepted_->time + kWallClockDistrustTime};
 }

@@ -26,9 +26,7 @@ class WallClockClaim {
                   const OffsetInterval& measured);
   // The next report replaces the offset, even if it is wider or contradicted.
   void discard_offset() { accepted_.reset(); }
-  std::optional<OffsetInterval> get_offset(Instant now) const {
-    return accepted_ ? std::optional(accepted_->get_offset_at(now)) : std::nullopt;
-  }
+  std::optional<OffsetInterval> get_offset(Instant now) const;
   const std::optional<RelativeInterval>& get_last_report() const { return last_report_; }
   // Whether a measurement disagreed with the last report by more than jitter explains.
   bool is_report_contradicted() const { return is_report_contradicted_; }
@@ -37,6 +35,8 @@ class WallClockClaim {
   bool is_explained_by_route_change() const { return is_explained_by_route_change_; }
   // Whether the first report is older than kInitialReportTime, so that a later fault of a clock shows as a change.
   bool has_history(Instant now) const { return last_report_ && now - first_report_time_ >= kInitialReportTime; }
+  // When a report last stepped, or the exchanges showed a standstill.
+  Instant get_change_time() const { return change_time_; }
   bool has_local_standstill(Instant now) const {
     return standstill_sum_ < 0us && steps_.get_sum(now) != OffsetInterval{};
   }
@@ -52,26 +52,50 @@ class WallClockClaim {
   auto tie_fields() {
     return std::tuple(field<1>(last_report_), field<2>(accepted_), field<3>(steps_), field<4>(baseline_),
                       field<5>(standstill_sum_), field<6>(is_report_contradicted_),
-                      field<7>(is_explained_by_route_change_));
+                      field<7>(is_explained_by_route_change_), field<8>(confirmed_offset_),
+                      field<9>(covers_last_report_), field<10>(standstill_range_));
   }
 
  private:
+  Duration get_last_round_trip_time() const { return last_sample_.value_or(OffsetInterval{}).get_width(); }
   std::optional<OffsetInterval> cover_steps(Instant now, const OffsetInterval& reported,
                                             const OffsetInterval& measured);
-  std::optional<OffsetInterval> cover_baseline(const LinkDelays& delays, const OffsetInterval& reported,
+  std::optional<OffsetInterval> cover_baseline(Instant now, const LinkDelays& delays, const OffsetInterval& reported,
                                                const OffsetInterval& measured);
+  // By how much the delays disagree with reported, or nullopt unless they are those of the baseline.
+  std::optional<Duration> match_baseline(const LinkDelays& delays, const OffsetInterval& reported,
+                                         const OffsetInterval& measured) const;
+  bool has_baseline_route(const LinkDelays& delays) const;
+  // nullopt after too few exchanges.
+  std::optional<Duration> find_jitter() const;
+  // For a step or a standstill. If the report before it had reproduced the baseline, that is the only fault to cover.
+  void end_confirmed_baseline(Instant now);
+  void record_standstill(Instant now, const RelativeInterval& previous, const OffsetInterval& sample);
 
   // The narrowest report since the last step.
   std::optional<RelativeInterval> last_report_;
   std::optional<RelativeInterval> accepted_;
   StepTracker steps_;
   std::optional<LinkBaseline> baseline_;
-  // The last exchange that had about the least round trip.
-  std::optional<RelativeInterval> fast_sample_;
+  // The offset at which baseline_ was reproduced by a report that is too wide to end it. It outlasts a change of the
+  // route, but not a step.
+  std::optional<RelativeInterval> confirmed_offset_;
+  // The last exchange that had about the least round trip, and the last that repeated earlier ones.
+  std::array<std::optional<RelativeInterval>, 2> references_;
+  // Between consecutive samples, as a ring.
+  std::array<Duration, 11> recent_distances_{};
+  size_t distance_count_ = 0;
+  // Of the last samples, each of which was near its predecessor.
+  size_t repeat_count_ = 0;
   Instant first_report_time_ = kDistantPast;
-  Duration last_round_trip_time_{};
+  Instant change_time_ = kDistantPast;
+  std::optional<OffsetInterval> last_sample_;
   // The part of steps_ that comes from standstills, which a change of the route can imitate.
   Duration standstill_sum_{};
+  // The sums of those that lowered the offset, and of those that raised it.
+  OffsetInterval standstill_range_;
+  // Causality allows the time after a step, which may be the correction of the time that accepted_ has.
+  bool covers_last_report_ = false;
   bool is_report_contradicted_ = false;
   bool is_explained_by_route_change_ = false;
 };

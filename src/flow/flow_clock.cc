@@ -123,6 +123,11 @@ std::optional<Instant> FlowClock::prove_send_time(Instant now, const PacketHeade
   std::optional<Duration> trusted;
   if (proven && translation && *proven + translation->get_credit() <= arrival_offset)
     trusted = *proven + translation->get_credit();
+  if (proven && trusted) {
+    trusted_.lower_offset(credit_monitor_.add_sample(now, header.route, {*proven, *trusted}));
+  } else {
+    credit_monitor_.reset_route(header.route);
+  }
   if (proven) proven_.add_sample(header.route, {sender_time, *proven, arrival_offset, now});
   if (trusted) trusted_.add_sample(header.route, {sender_time, *trusted, arrival_offset, now});
   proven_.limit_to_arrival(now, arrival_offset);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "clock/offset_interval.h"
+#include "flow/credit_monitor.h"
 #include "wire/packet.h"
 
 namespace wovenline {
@@ -85,6 +86,7 @@ class FlowClock {
   RetainedBound trusted_;
   // Only its max is used: the least arrival time minus sender time.
   std::optional<RelativeInterval> fastest_arrival_;
+  CreditMonitor credit_monitor_;
   // When an arrival last contradicted its own translation.
   Instant contradiction_time_ = kDistantPast;
   Duration lost_time_{};

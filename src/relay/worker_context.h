@@ -1,5 +1,6 @@
 #pragma once
 
+#include "clock/standstill_detector.h"
 #include "relay/cpu_budget.h"
 #include "relay/expiring_table.h"
 #include "relay/hello_limiter.h"
@@ -37,6 +38,7 @@ struct WorkerContext : ThreadContext {
   TrunkCongestion trunk_congestion;
   // nullopt until RelayClocks::is_ready holds.
   std::optional<HostClockSnapshot> clock;
+  StandstillDetector standstill;
   std::shared_ptr<const Topology> topology;
   CpuBudget cpu;
   HelloLimiter hello_limiter;

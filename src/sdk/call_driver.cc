@@ -133,6 +133,8 @@ CallSocketsConfig CallDriver::make_sockets_config(const Ticket& ticket) {
 
 ClientConfig CallDriver::make_client_config() {
   ClientConfig config{.first_network = make_network_config(0, false), .has_tls = options_.disable_tls == 0};
+  // The application's clock may count other suspensions than the platform's.
+  if (options_.read_clock_us == nullptr) config.read_suspended_time = read_suspended_time;
   config.read_tcp_round_trip_time = [this](const SocketAddress& relay) {
     return sockets_.read_tcp_round_trip_time(relay);
   };

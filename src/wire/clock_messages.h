@@ -37,8 +37,12 @@ struct RelayClockReading {
   uint32_t clock_id = 0;
   Instant time;
   WallClockReport report;
+  // For callers: the earlier reports of this clock_id may have been false too.
+  bool revokes_reports = false;
 
-  auto tie_fields() { return std::tuple(field<1>(clock_id), field<2>(time), field<3>(report)); }
+  auto tie_fields() {
+    return std::tuple(field<1>(clock_id), field<2>(time), field<3>(report), field<4>(revokes_reports));
+  }
   bool is_well_formed() const { return is_in_clock_range(time.time_since_epoch()); }
 };
 
@@ -72,11 +76,13 @@ struct ClockProbe {
   std::optional<LinkDelays> baseline;
   Duration baseline_lifetime{};
   ReportDispute dispute = ReportDispute::kNone;
+  // dispute rests only on those of the sender's neighbours, so the receiver does not inherit it.
+  bool is_dispute_inherited = false;
 
   auto tie_fields() {
     return std::tuple(field<1>(reading), field<2>(requests_reply), field<3>(echo_time), field<4>(hold_time),
                       field<5>(uses_kernel_report), field<6>(kernel_report), field<7>(baseline),
-                      field<8>(baseline_lifetime), field<9>(dispute));
+                      field<8>(baseline_lifetime), field<9>(dispute), field<10>(is_dispute_inherited));
   }
   bool is_well_formed() const {
     return is_in_clock_range(echo_time.value_or(Instant{}).time_since_epoch()) && hold_time >= 0us &&

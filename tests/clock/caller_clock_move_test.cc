@@ -85,6 +85,40 @@ TEST_F(CallerClockMoveTest, CorrectlyCountedSuspensionKeepsTheBoundOfACallWithou
   expect_recovery(55ms);
 }
 
+TEST_F(CallerClockMoveTest, SuspensionBehindStandingQueuesKeepsTheBounds) {
+  run_for(6s);
+  call->sender.access = call->receiver.access = {140ms};
+  run_for(3s);
+  stop_caller(call->sender, 1200ms, 1200ms);
+  stop_caller(call->receiver, 1200ms, 1200ms);
+  run_for(3s);
+  EXPECT_LE(call->cost.value_or(1h), 55ms);
+}
+
+TEST_F(CallerClockMoveTest, QueuesThatVaryInBothDirectionsAreRarelyTakenForAStandstill) {
+  std::array<Call*, 50> calls{};
+  for (Call*& varying : calls) varying = &add_call({0});
+  run_for(6s);
+  int costly_count = 0;
+  for (int second = 0; second < 40; ++second) {
+    for (Call* varying : calls)
+      varying->receiver.access = {random.draw_duration(20ms, 220ms), random.draw_duration(20ms, 220ms)};
+    run_for(1s);
+    costly_count +=
+        static_cast<int>(std::ranges::count_if(calls, [](const Call* varying) { return varying->cost > 70ms; }));
+  }
+  // Of 2,000. The first exchanges of a queue do not show yet that it varies.
+  EXPECT_LE(costly_count, 10);
+}
+
+TEST(CallClockTest, PauseIsNoSuspensionIfThePlatformCountsThose) {
+  CallClock clock{.suspended_time = 1h};
+  clock.record_inactivity(Instant{1s}, Instant{5s}, [] { return 1h; });
+  EXPECT_FALSE(clock.awaits_exchange);
+  clock.record_inactivity(Instant{5s}, Instant{5500ms}, [] { return 1h + 400ms; });
+  EXPECT_TRUE(clock.awaits_exchange);
+}
+
 TEST_F(CallerClockMoveTest, ReplayThroughANewRelayAfterASenderStandstillKeepsItsAge) {
   run_for(6s);
   // The next heartbeat follows the standstill by 100 ms, so the replay has packets from before it.
@@ -138,6 +172,23 @@ TEST_F(AccessClockTest, MoveOnAStandbyCountsOnlyIfNoExchangeWithThePrimaryFollow
   standby.report_move(Instant{now}, call_clock);
   EXPECT_NEAR(to_milliseconds(call_clock.move_sum.max), 100, 1);
   EXPECT_TRUE(primary.get_offset(call_clock).proven.contains(lost_time));
+}
+
+TEST_F(AccessClockTest, InvalidSamplesChangeNoBound) {
+  run_exchange(primary, {20ms});
+  const OffsetInterval bounds = primary.get_offset(call_clock).proven;
+  const RelayClockReading reading{.clock_id = 1, .time = Instant{now + 10s}};
+  // A reply before its request, and a request before the last one.
+  primary.add_exchange(Instant{now}, Instant{now - 10ms}, reading, 0us, call_clock);
+  primary.add_exchange(Instant{now - 1s}, Instant{now}, reading, 0us, call_clock);
+  EXPECT_EQ(primary.get_offset(call_clock).proven.intersect_with(bounds), bounds);
+  EXPECT_LE(primary.get_offset(call_clock).proven.get_width(), 41ms);
+  EXPECT_EQ(call_clock.min_round_trip_time, 40ms);
+  // An interval that ends before it starts, and one that is out of range.
+  const MeshTime utc{now};
+  call_clock.add_application_sample(Instant{now}, {utc + 1s, utc}, Instant{now});
+  call_clock.add_application_sample(Instant{now}, {utc, MeshTime{Duration::max() / 2}}, Instant{now});
+  EXPECT_FALSE(call_clock.application_report);
 }
 
 TEST_F(AccessClockTest, BetterLowerBoundDoesNotServeEarlierStamps) {

@@ -252,7 +252,7 @@ void ClockNetworkTest::receive_packet(Call& call, PacketHeader header, Duration 
 }
 
 void ClockNetworkTest::check_cost(const Call& call, Duration /*send_time*/) {
-  if (HasFailure()) return;
+  if (!checks_cost || HasFailure()) return;
   EXPECT_GE(to_milliseconds(call.cost.value_or(0us)), 0) << "at " << to_seconds(now) << " s";
 }
 

@@ -101,6 +101,8 @@ class ClockNetworkTest : public testing::Test {
   ClockCondition get_condition(size_t index) const { return hosts[index].clocks->get_snapshot().condition; }
 
   Duration now{};
+  // Cleared for a time in which no measurement can show a false clock.
+  bool checks_cost = true;
   Random random{1};
   std::deque<Host> hosts;
 

@@ -34,6 +34,18 @@ TEST_F(DeadlineProofTest, CostsTheAccessLinksAndTheKernelBounds) {
   EXPECT_EQ(get_condition(0), ClockCondition::kHealthy);
 }
 
+TEST_F(DeadlineProofTest, CallOfTwoHoursKeepsItsCost) {
+  add_hosts(2);
+  set_link(0, 1, {190ms, 190ms, 3ms});
+  run_for(3s);
+  Call& call = add_call({0, 1});
+  run_for(3s);
+  call.max_cost = {};
+  run_for(2h);
+  EXPECT_LE(to_milliseconds(call.max_cost), kUsualCostMs + 2);
+  EXPECT_TRUE(call.cost);
+}
+
 TEST_F(DeadlineProofTest, HoldsWithWallClocksAtTheirErrorLimitOnAnAsymmetricRouteWithJitter) {
   add_regions(3, {300ms, 10ms, 30ms});
   set_wall_error({0, 1}, 2ms);
@@ -137,7 +149,7 @@ TEST_P(WallClockStepTest, StepOfOneRegionIsCoveredAcrossRestartsUntilItIsUndone)
   EXPECT_EQ(get_condition(2), ClockCondition::kContradicted);
   for (size_t index = 0; index < hosts.size(); ++index) restart_relay(index);
   run_for(3s);
-  EXPECT_LE(to_milliseconds(measure_cost({0, 2})), kUsualCostMs + 6);
+  EXPECT_LE(to_milliseconds(measure_cost({0, 2})), max_cost_ms + 1);
   run_for(600s);
   measure_new_cost_ms();
   set_wall_error({2, 3}, 0ms);
@@ -146,14 +158,51 @@ TEST_P(WallClockStepTest, StepOfOneRegionIsCoveredAcrossRestartsUntilItIsUndone)
   EXPECT_EQ(get_condition(2), ClockCondition::kHealthy);
 }
 
-TEST_P(WallClockStepTest, StepThatAllRegionsTakeInTurnCostsOnlyDrift) {
+TEST_P(WallClockStepTest, StepThatAllRegionsTakeInTurnCostsItsSizeUntilAllHaveTakenIt) {
   start_regions(3, {190ms});
   for (size_t index = 0; index < hosts.size(); ++index) {
     set_wall_error({index}, step);
     run_for(5s);
   }
-  EXPECT_LE(get_running_cost_ms(), kUsualCostMs + 8);
+  EXPECT_LE(get_running_cost_ms(), max_cost_ms + 3);
+  EXPECT_LE(to_milliseconds(std::max(outgoing->cost.value(), incoming->cost.value())), kUsualCostMs);
   EXPECT_LE(measure_new_cost_ms(), kUsualCostMs);
+}
+
+// The timestamps are those of true kernels that step to a false time, so neither time can be preferred.
+TEST_F(DeadlineProofTest, CorrectionOfAFalseKernelReachesRunningAndNewCallsThatNeedCredit) {
+  add_regions(2, {330ms, 150ms});
+  set_wall_error({2, 3}, -80ms);
+  checks_cost = false;
+  outgoing = &add_call({0, 2});
+  outgoing->sender.access = outgoing->receiver.access = {1ms};
+  run_for(15s);
+  ASSERT_LT(outgoing->cost.value(), -70ms);
+  set_wall_error({2, 3}, 0ms);
+  run_for(3s);
+  checks_cost = true;
+  run_for(10s);
+  EXPECT_LE(outgoing->cost.value(), 10ms);
+  EXPECT_LE(to_milliseconds(measure_cost({0, 2})), kUsualCostMs);
+}
+
+TEST_F(DeadlineProofTest, BaselineThatArrivesLateEndsTheFalseCreditOfARunningCall) {
+  add_hosts(3);
+  set_link(0, 1, {50ms});
+  run_for(10s);
+  set_link(0, 1, {24h});
+  set_wall_error({1}, -40ms);
+  reboot_host(1);
+  set_link(2, 1, {200ms, 20ms});
+  checks_cost = false;
+  outgoing = &add_call({2, 1});
+  outgoing->sender.access = outgoing->receiver.access = {1ms};
+  run_for(15s);
+  ASSERT_LT(outgoing->cost.value(), -30ms);
+  set_link(0, 1, {50ms});
+  run_for(4s);
+  checks_cost = true;
+  run_for(5s);
 }
 
 TEST_P(WallClockStepTest, TrunkThatOpensAfterAStepCoversIt) {
@@ -211,6 +260,102 @@ TEST_F(DeadlineProofTest, RouteChangeShortlyBeforeARebootCostsNothing) {
   reboot_host(2);
   run_for(5s);
   EXPECT_LE(to_milliseconds(measure_cost({0, 2})), kUsualCostMs);
+}
+
+TEST_F(DeadlineProofTest, SmallRouteChangeBeforeARebootCostsNothing) {
+  start_regions(2, {220ms});
+  for (const size_t index : {0, 1}) set_link(index, 2, {240ms});
+  run_for(10s);
+  reboot_host(2);
+  run_for(5s);
+  EXPECT_LE(measure_new_cost_ms(), kUsualCostMs);
+}
+
+TEST_F(DeadlineProofTest, RouteThatShortensInOneDirectionBeforeARebootCostsNothing) {
+  add_hosts(2);
+  set_link(0, 1, {337ms, 134ms});
+  run_for(10s);
+  set_link(0, 1, {210ms, 121ms});
+  run_for(6s);
+  reboot_host(0);
+  run_for(5s);
+  EXPECT_LE(to_milliseconds(measure_cost({0, 1})), kUsualCostMs);
+}
+
+TEST(OffsetBoundsTest, ShorterRoundTripIsConfirmedByExchangesThatOverlap) {
+  OffsetBounds bounds;
+  for (Instant time{1s}; time < Instant{6s}; time += 300ms) {
+    const Duration incoming_delay = time < Instant{4s} ? 340ms : 210ms;
+    bounds.add_exchange({time, time + 130ms + incoming_delay, {-incoming_delay, 130ms}});
+  }
+  EXPECT_LE(bounds.get_min_round_trip_time(), 341ms);
+}
+
+TEST_F(DeadlineProofTest, RouteChangeAfterARebootWithAWiderKernelBoundCostsNothing) {
+  start_regions(2, {220ms});
+  hosts[2].error_bound = hosts[3].error_bound = 6ms;
+  reboot_host(2);
+  reboot_host(3);
+  run_for(20s);
+  for (const size_t index : {0, 1}) set_link(index, 2, {212ms});
+  run_for(10s);
+  EXPECT_LE(measure_new_cost_ms(), kUsualCostMs + 4);
+  EXPECT_EQ(get_condition(2), ClockCondition::kHealthy);
+}
+
+TEST_F(DeadlineProofTest, WideReportThatNarrowsToAFalseTimeAfterARebootGetsNoCredit) {
+  add_hosts(2);
+  set_link(0, 1, {330ms, 30ms});
+  run_for(10s);
+  hosts[1].error_bound = 150ms;
+  reboot_host(1);
+  run_for(10s);
+  hosts[1].error_bound = 2ms;
+  set_wall_error({1}, -100ms);
+  run_for(3s);
+  EXPECT_GE(measure_cost({0, 1}), 70ms);
+}
+
+TEST_F(DeadlineProofTest, SiblingsDoNotSustainEachOthersDispute) {
+  add_hosts(3);
+  set_link(0, 1, {300us});
+  for (const size_t index : {0, 1}) set_link(index, 2, {220ms});
+  run_for(10s);
+  // A baseline that is pending at a sibling's reboot counts as that of a local reboot at both ends.
+  for (const size_t index : {0, 1}) {
+    hosts[index].error_bound = 10ms;
+    set_wall_error({index}, 60ms);
+    reboot_host(index);
+    run_for(5s);
+  }
+  ASSERT_NE(get_condition(0), ClockCondition::kHealthy);
+  set_wall_error({0, 1}, 0ms);
+  for (Host& host : hosts) host.error_bound = 2ms;
+  run_for(15s);
+  for (const size_t index : {0, 1}) EXPECT_LE(to_milliseconds(measure_worse_cost(index, 2)), kUsualCostMs);
+}
+
+TEST_F(DeadlineProofTest, JitterIsNotTakenForAStandstill) {
+  constexpr size_t kHostCount = 400;
+  add_hosts(kHostCount);
+  for (size_t index = 0; index < kHostCount; index += 2) set_link(index, index + 1, {50ms, 50ms, 60ms});
+  run_for(120s);
+  for (size_t index = 0; index < kHostCount; ++index)
+    EXPECT_EQ(get_condition(index), ClockCondition::kHealthy) << index;
+}
+
+TEST_F(DeadlineProofTest, StandstillAfterARouteHasLengthenedLeavesNoFalseCredit) {
+  add_hosts(2);
+  set_link(0, 1, {20ms});
+  run_for(5s);
+  set_link(0, 1, {330ms, 130ms});
+  run_for(8s);
+  freeze_host(1, 80ms);
+  run_for(5s);
+  Call& call = add_call({0, 1});
+  call.sender.access = call.receiver.access = {1ms};
+  run_for(3s);
+  EXPECT_LE(call.cost.value(), 25ms);
 }
 
 TEST_F(DeadlineProofTest, ClockThatIsCorrectedDuringItsRebootIsBelieved) {
@@ -283,6 +428,9 @@ TEST_P(StandstillTest, RelayCostsRunningCallsNothingAndNewCallsSeconds) {
   EXPECT_LE(measure_new_cost_ms(), kUsualCostMs + 2);
   EXPECT_EQ(get_condition(0), ClockCondition::kContradicted);
   EXPECT_EQ(get_condition(1), ClockCondition::kHealthy);
+  // The receivers of TURN participants lower their bounds by this.
+  EXPECT_GE(hosts[0].clocks->get_snapshot().lost_time, duration - 2ms);
+  EXPECT_EQ(hosts[1].clocks->get_snapshot().lost_time, 0ms);
   set_wall_error({0}, 0ms);
   run_for(3s);
   EXPECT_LE(measure_new_cost_ms(), kUsualCostMs);

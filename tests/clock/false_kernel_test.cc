@@ -1,7 +1,5 @@
 // Restarts, reboots and partitions with false wall clocks. Each second, new calls cross every trunk in both directions.
 // They have no history and almost no access delay, so that nothing hides an error of a trunk from the fixture's check.
-#include <gtest/gtest-spi.h>
-
 #include "clock/clock_network.h"
 #include "support/expected_failure.h"
 
@@ -12,14 +10,6 @@ constexpr std::array<Duration, 10> kWallClockErrors{8ms, -8ms, 30ms, -30ms, 120m
 constexpr double kHealthyCostMs = 11;
 // The default round trip with its jitter, and the neighbour's own error.
 constexpr double kRoundTripCostMs = 182;
-
-// Release 0.2.1 passes each of these steps. Remove the call with its fix; see journal/test-review-wire-3.md.
-void run_known_failure(std::string_view description, const std::function<void()>& run_step) {
-  testing::TestPartResultArray failures;
-  const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-  run_step();
-  report_expected_failure(failures.size() > 0, description);
-}
 
 class FalseKernelTest : public ClockNetworkTest {
  protected:
@@ -99,7 +89,9 @@ TEST_P(WallClockErrorTest, AllRelaysRestartWithWrongWallClocksAndOtherRoutes) {
     hosts[index].wall_error = index == 0 ? GetParam() : -GetParam();
     restart_relay(index);
   }
-  EXPECT_LE(run_calls(10s), 15);
+  // Either time can be the true one if causality allows the step.
+  const double step_ms = 2 * std::abs(to_milliseconds(GetParam()));
+  EXPECT_LE(run_calls(10s), 15 + (step_ms < 160 ? step_ms : 0));
 }
 
 TEST_P(WallClockErrorTest, RegionRebootsWithWrongWallClocks) {
@@ -360,6 +352,16 @@ TEST_F(FalseKernelTest, DistantMajorityThatStepsTwiceDoesNotOutvoteATrueKernel) 
   }
 }
 
+TEST_F(FalseKernelTest, MajorityThatIsFalseFromItsFirstStartDoesNotOutvoteATrueKernel) {
+  add_two_regions(2, 3);
+  set_region_delays(200ms, 20ms);
+  hosts[2].wall_error = hosts[3].wall_error = -80ms;
+  run_for(3s);
+  run_calls(20s);
+  hosts[2].wall_error = hosts[3].wall_error = 0ms;
+  EXPECT_LE(run_calls(5s), kHealthyCostMs);
+}
+
 TEST_F(FalseKernelTest, NewTrunkHasCreditAfterATrueRebootThatMostBaselinesConfirm) {
   add_two_regions(3, 1);
   add_hosts(1);
@@ -430,8 +432,10 @@ TEST_F(FalseKernelTest, NtpConfirmsWallClockAfterRouteChangeButNotAgainstUnchang
   run_calls(10s);
   set_region_delays(330ms, 40ms);
   reboot_host(1);
-  run_known_failure("a true clock gets no credit after a reboot during a route change",
-                    [&] { EXPECT_LE(run_calls(30s), kHealthyCostMs); });
+  // The timestamps are those of OneProbeThatMatchesTheBaselineByChanceConfirmsNothing, in which credit would be false.
+  const double cost_ms = run_calls(30s);
+  EXPECT_LE(cost_ms, 40 + kHealthyCostMs);
+  report_expected_failure(cost_ms > kHealthyCostMs, "a true clock gets no credit after a reboot during a route change");
   reboot_with_error({1}, 30ms);
   EXPECT_LE(run_calls(300s), kRoundTripCostMs);
 }

@@ -51,16 +51,20 @@ class RandomClockNetwork final : public ClockNetworkTest {
     for (int index = 0; index < kFaultCount; ++index) {
       inject_fault(static_cast<Fault>(random.draw_below(static_cast<size_t>(last_fault) + 1)));
       run_calls(kFaultInterval);
+      // NTP corrects a wall clock that has stood still.
+      for (Host& host : hosts) host.wall_error *= last_fault > Fault::kRelayStandstill ? 1 : 0;
     }
     // A false bound shows most on another route.
     change_trunk_delays();
-    run_calls(kFaultInterval);
+    run_calls(2 * kFaultInterval);
   }
 
   // By how much a proven age was below the true one.
   Duration get_false_bound() const { return false_bound_; }
   // Whether the last new calls had the credit of their trunk.
-  bool has_credit() const { return new_call_cost_ <= kMaxCostWithCredit; }
+  bool has_credit() const { return has_credit_; }
+  // Two routes with one round trip and other delays have the timestamps of a standstill, which the credit must cover.
+  bool imitates_standstill() const { return imitates_standstill_; }
   std::string get_history() const { return history_.str(); }
 
  private:
@@ -103,6 +107,10 @@ class RandomClockNetwork final : public ClockNetworkTest {
     for (size_t first = 0; first < first_count_; ++first) {
       for (size_t second = first_count_; second < hosts.size(); ++second) set_link(first, second, trunk_);
     }
+    const Duration round_trip_time = trunk_.forward + trunk_.reverse;
+    imitates_standstill_ |= std::ranges::any_of(
+        round_trip_times_, [&](Duration earlier) { return std::chrono::abs(earlier - round_trip_time) <= 20ms; });
+    round_trip_times_.push_back(round_trip_time);
     history_ << "; trunk " << trunk_.forward / 1ms << "/" << trunk_.reverse / 1ms;
   }
 
@@ -140,6 +148,12 @@ class RandomClockNetwork final : public ClockNetworkTest {
     run_for(duration - 20ms);
     if (random.draw_chance(0.3)) change_trunk_delays();
     if (&caller == &call.sender && random.draw_chance(0.5)) fail_over(call);
+  }
+
+  // Until a trunk has had a whole exchange, a link that opens now cannot know that the trunk's offset is stale.
+  void freeze_relay(size_t index, Duration duration) {
+    freeze_host(index, duration);
+    new_call_allowance_ = {duration, now + kExchangeLifetime};
   }
 
   void reboot_relay(size_t index) {
@@ -186,7 +200,7 @@ class RandomClockNetwork final : public ClockNetworkTest {
       if (fault >= Fault::kHostStep) hosts[index].wall_error = error;
       if (fault == Fault::kRestart) restart_relay(index);
       if (fault == Fault::kReboot || fault == Fault::kRegionReboot || fault == Fault::kFalseReboot) reboot_relay(index);
-      if (fault == Fault::kRelayStandstill) freeze_host(index, error);
+      if (fault == Fault::kRelayStandstill) freeze_relay(index, error);
     }
   }
 
@@ -196,17 +210,20 @@ class RandomClockNetwork final : public ClockNetworkTest {
       const size_t first = draw_relay(false);
       const size_t second = draw_relay(true);
       const std::array calls{&add_call({first, second}), &add_call({second, first})};
-      for (Call* call : calls) call->sender.access = call->receiver.access = {100us};
+      for (Call* call : calls) {
+        call->sender.access = call->receiver.access = {100us};
+        allowances_[call] = new_call_allowance_;
+      }
       for (const Duration end_time = now + 1s; now < end_time;) {
         run_for(20ms);
         if (now < replay_time_) continue;
         replay_time_ = 24h;
         for (Call* call : running_calls_) replay_packets(*call);
       }
-      // The shorter direction always pays half of the asymmetry.
-      const Duration asymmetry = trunk_.forward - trunk_.reverse;
-      new_call_cost_ = std::max(calls[0]->cost.value_or(1h) - std::max(-asymmetry, 0us),
-                                calls[1]->cost.value_or(1h) - std::max(asymmetry, 0us));
+      has_credit_ = std::ranges::all_of(calls, [](const Call* call) {
+        return call->cost.value_or(1h) <= kMaxCostWithCredit ||
+               (call->translation && call->translation->get_credit() > 1ms);
+      });
       for (Call* call : calls) call->route.clear();
     }
   }
@@ -218,11 +235,14 @@ class RandomClockNetwork final : public ClockNetworkTest {
 
   size_t first_count_ = 0;
   TestDelays trunk_;
+  std::vector<Duration> round_trip_times_;
   std::vector<Call*> running_calls_;
   std::map<const Call*, Allowance> allowances_;
+  Allowance new_call_allowance_;
   Duration replay_time_ = 24h;
   Duration false_bound_{};
-  Duration new_call_cost_{};
+  bool has_credit_ = false;
+  bool imitates_standstill_ = false;
   std::ostringstream history_;
 };
 
@@ -232,22 +252,31 @@ uint64_t read_setting(const char* name, uint64_t default_value) {
 }
 
 struct CaseResults {
+  uint64_t case_count = 0;
   // One line for each such case.
   std::string false_bounds;
   std::string cases_without_credit;
+  Duration max_false_bound{};
+  // Without credit, and not in cases_without_credit.
+  uint64_t imitated_standstill_count = 0;
 };
 
 CaseResults play_cases(Fault last_fault) {
   const uint64_t first_seed = read_setting("WOVENLINE_CLOCK_FIRST_SEED", 1);
-  const uint64_t seed_count = read_setting("WOVENLINE_CLOCK_SEED_COUNT", 200);
-  CaseResults results;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  CaseResults results{.case_count = read_setting("WOVENLINE_CLOCK_SEED_COUNT", 200)};
+  for (uint64_t seed = first_seed; seed < first_seed + results.case_count; ++seed) {
     const RandomClockNetwork network(seed, last_fault);
+    results.max_false_bound = std::max(results.max_false_bound, network.get_false_bound());
     if (network.get_false_bound() > 0us) {
       results.false_bounds +=
           "false by " + std::to_string(network.get_false_bound() / 1us) + " us: " + network.get_history() + "\n";
     }
-    if (!network.has_credit()) results.cases_without_credit += "no credit: " + network.get_history() + "\n";
+    if (network.has_credit()) continue;
+    if (network.imitates_standstill()) {
+      ++results.imitated_standstill_count;
+    } else {
+      results.cases_without_credit += "no credit: " + network.get_history() + "\n";
+    }
   }
   return results;
 }
@@ -257,11 +286,40 @@ void expect_no_case(const std::string& cases) { EXPECT_TRUE(cases.empty()) << ca
 TEST(RandomClockFaultTest, TrueClocksGiveNoFalseBoundAndEndWithCredit) {
   const CaseResults results = play_cases(Fault::kPause);
   expect_no_case(results.false_bounds);
-  report_expected_failure(!results.cases_without_credit.empty(), "true clocks get no credit after a reboot");
+  expect_no_case(results.cases_without_credit);
+  EXPECT_LE(results.imitated_standstill_count, results.case_count / 25);
+  report_expected_failure(results.imitated_standstill_count > 0,
+                          std::to_string(results.imitated_standstill_count) +
+                              " route changes that imitate a standstill end a trunk's credit");
 }
 
 TEST(RandomClockFaultTest, MovesOfCallersClocksGiveNoFalseBound) {
   expect_no_case(play_cases(Fault::kReceiverStandstill).false_bounds);
+}
+
+TEST(RandomClockFaultTest, StandstillsOfRelaysGiveNoFalseBound) {
+  expect_no_case(play_cases(Fault::kRelayStandstill).false_bounds);
+}
+
+// Cases of longer runs that still have a false bound.
+TEST(RandomClockFaultTest, OpenSeedsHaveAFalseBoundOfUnder100Milliseconds) {
+  for (const auto& [seed, last_fault] :
+       {std::pair(111'683, Fault::kReceiverStandstill), std::pair(200'663, Fault::kRelayStandstill),
+        std::pair(206'729, Fault::kRelayStandstill)}) {
+    const RandomClockNetwork network(seed, last_fault);
+    EXPECT_LT(network.get_false_bound(), 100ms);
+    report_expected_failure(network.get_false_bound() > 0us, network.get_history());
+  }
+}
+
+// A second fault, or a change of the route, can cancel the evidence of the first.
+TEST(RandomClockFaultTest, FalseKernelsRarelyGiveAFalseBound) {
+  const CaseResults results = play_cases(Fault::kFalseReboot);
+  const auto false_count = static_cast<uint64_t>(std::ranges::count(results.false_bounds, '\n'));
+  EXPECT_LE(false_count, results.case_count / 40) << results.false_bounds;
+  // Half of the greatest difference between a trunk's delays.
+  EXPECT_LE(results.max_false_bound, 175ms) << results.false_bounds;
+  report_expected_failure(false_count > 0, "false kernels with further faults:\n" + results.false_bounds);
 }
 
 }  // namespace

@@ -33,6 +33,8 @@ Instant read_boot_clock() { return Instant{read_clock(CLOCK_MONOTONIC_RAW)}; }
 
 Instant read_unslewed_clock() { return read_boot_clock(); }
 
+std::optional<Duration> read_suspended_time() { return std::nullopt; }
+
 // The kernel coalesces the timers of the lower classes.
 void run_as_media_thread(const char* name, const std::function<void()>& loop) {
   pthread_setname_np(name);

@@ -1,6 +1,8 @@
 // The clocks that every platform provides.
 #pragma once
 
+#include <optional>
+
 #include "common/units.h"
 
 namespace wovenline {
@@ -10,6 +12,8 @@ Instant read_boot_clock();
 // As read_boot_clock, but at the oscillator's own rate. NTP can slew other clocks far faster than an oscillator drifts,
 // so the deadline proof depends on this one.
 Instant read_unslewed_clock();
+// The sum of the times for which the machine was suspended, or nullopt if the platform does not tell.
+std::optional<Duration> read_suspended_time();
 Duration read_thread_cpu_time();
 
 inline MeshTime read_wall_clock() {

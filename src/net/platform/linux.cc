@@ -14,8 +14,7 @@ namespace wovenline {
 
 Instant read_boot_clock() { return Instant{read_clock(CLOCK_BOOTTIME)}; }
 
-// CLOCK_MONOTONIC_RAW plus the time that the machine has been suspended.
-Instant read_unslewed_clock() {
+std::optional<Duration> read_suspended_time() {
   // A preemption between the two readings lowers their difference, so the largest one is the most accurate.
   static std::atomic<Duration> max_suspended_time{Duration::min()};
   const Duration boot_time = read_clock(CLOCK_BOOTTIME);
@@ -23,7 +22,12 @@ Instant read_unslewed_clock() {
   Duration known_time = max_suspended_time.load(std::memory_order_relaxed);
   while (known_time < suspended_time && !max_suspended_time.compare_exchange_weak(known_time, suspended_time)) {
   }
-  return Instant{read_clock(CLOCK_MONOTONIC_RAW) + std::max(known_time, suspended_time)};
+  return std::max(known_time, suspended_time);
+}
+
+Instant read_unslewed_clock() {
+  const Duration suspended_time = read_suspended_time().value_or(0us);
+  return Instant{read_clock(CLOCK_MONOTONIC_RAW) + suspended_time};
 }
 
 void run_as_media_thread(const char* name, const std::function<void()>& loop) {

@@ -62,6 +62,8 @@ Instant read_boot_clock() {
 
 Instant read_unslewed_clock() { return read_boot_clock(); }
 
+std::optional<Duration> read_suspended_time() { return std::nullopt; }
+
 Duration read_thread_cpu_time() {
   FILETIME creation_time, exit_time, kernel_time{}, user_time{};
   GetThreadTimes(GetCurrentThread(), &creation_time, &exit_time, &kernel_time, &user_time);

@@ -46,6 +46,10 @@ void CallerLink::handle_close() {
 bool CallerLink::handle_packet_message(Bytes message) {
   HeaderCompressor::Input input = compressor_.receive_message(worker_.now, message);
   if (input.reply) send_control_message(*input.reply);
+  if (input.packet && input.packet->header.stream == Stream::kAudio) {
+    if (const auto gain = arrival_monitor_.add_packet(worker_.now, input.packet->header.send_time_ms))
+      worker_.standstill.record_arrival(worker_.now, *gain);
+  }
   if (input.packet && !is_closed()) session_->handle_packet(*this, *input.packet);
   return !input.is_malformed;
 }
@@ -72,12 +76,18 @@ void CallerLink::send_message(const DownlinkMessage& message) {
   send_control_message(encode_message(message, buffer));
 }
 
+void CallerLink::cover_standstill(PacketHeader& header) const {
+  worker_.standstill.cover_translation(worker_.now, handshake_.accept_time, header.translation);
+}
+
 bool CallerLink::send_compressed_packet(Packet& packet, const MessageOptions& options) {
   // The caller does not read this field, and each change of it would start a context.
   packet.header.delay_ahead = {};
+  PacketHeader header = packet.header;
+  cover_standstill(header);
   PacketHeaderBuffer buffer;
   connections_.mark_connection(*this);
-  return link_.send_message(worker_.now, compressor_.compress_header(worker_.now, packet.header, buffer), packet.body,
+  return link_.send_message(worker_.now, compressor_.compress_header(worker_.now, header, buffer), packet.body,
                             options);
 }
 

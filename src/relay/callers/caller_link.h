@@ -1,6 +1,7 @@
 // One access link of a CallerSession: the state that belongs to a network path and not to the call.
 #pragma once
 
+#include "clock/standstill_detector.h"
 #include "link/rate/access/access_policy.h"
 #include "relay/connection.h"
 #include "relay/sent_bytes.h"
@@ -50,6 +51,8 @@ class CallerLink : public Connection {
  protected:
   void handle_close() override;
   CallerSession& get_session() const { return *session_; }
+  // See StandstillDetector::cover_translation.
+  void cover_standstill(PacketHeader& header) const;
 
  private:
   friend class CallerSession;
@@ -68,6 +71,7 @@ class CallerLink : public Connection {
   const ParticipantState* participant_ = nullptr;
   Duration round_trip_time_;
   HeaderCompressor compressor_;
+  ArrivalMonitor arrival_monitor_;
   // From the newest heartbeat on this link.
   PathRole role_ = PathRole::kStandby;
   uint32_t role_uptime_ms_ = 0;

@@ -1,0 +1,49 @@
+# K715: a false bound outlasted a correction, or arose just after a standstill
+
+**Found by** reasoning in [K611](K611-trunks-without-a-baseline.md) and [K250](K250-live-migration.md), and shown on real processes by a model-run test.
+
+## After a correction
+
+**How it showed.** A region's kernels were 80 ms behind from their boot. 8 s after their correction, running calls still delivered 547 packets of 435 ms.
+
+**Cause.** A trunk kept its narrow claim from before a step until drift had widened it, and the receiver kept the credit even after the trunk had withdrawn it.
+Both took the earlier time for the true one. A correction and a false step have the same timestamps.
+
+**Fix.** A trunk covers both times at once, if causality allows the new one. `CreditMonitor` lowers a receiver's retained credit by what its route withdraws. It waits 1.2 s, and ignores
+a route whose proven bound has just fallen: without that, four `StandstillTest` cases lost their credit to a transient. A baseline has the time before the steps, since one that covered both would confirm either.
+
+**Tests.** `CorrectionOfAFalseKernelReachesRunningAndNewCallsThatNeedCredit`, on a trunk of 480 ms round trip, and `BaselineThatArrivesLateEndsTheFalseCreditOfARunningCall`.
+
+**Cost.** A step that is smaller than a trunk's delays now costs its size at once, in one direction, until the other end takes it too or an hour has passed. Before, that cost grew by 0.2 ms a second.
+Three tests asserted the slower growth, and now allow the step's size.
+
+**What remains.** A receiver keeps its credit across a reboot or a silence of its route, so a correction by a reboot reaches running calls only by drift.
+
+## After a standstill
+
+**How it showed.** Calls that started just after a relay's standstill of 200 ms delivered 79 packets of up to 455 ms.
+
+**Cause.** The receiver's new link had the new offset, and the sender's link the old one.
+
+**Fix.** `StandstillDetector` finds that the audio of most callers of a worker arrives earlier than in the last second, or learns of the standstill from the trunks. For 3.5 s the relay then
+lowers the offset of each packet that leaves on a new link. The test is `StandstillDetectorTest`.
+
+**Cost.** On a worker with one caller, a queue that drains after a second looks the same, and costs a caller that has just joined that much for 3.5 s.
+
+**What remains.** Without callers that send, only the trunks find the standstill, and a call that starts before that can have a false bound until then. The property test allows that.
+
+## What the property test found
+
+Each of these gave false bounds in `StandstillsOfRelaysGiveNoFalseBound`, which had 32 in its first 400 cases.
+
+| Cause | Change |
+|---|---|
+| A report that had followed the standstill covered the old offset only at the midpoint | While a move is covered and the wall clocks have changed, the claim widens by twice the move. Doing so after every move took the credit from true clocks whose route had changed. |
+| The claim compared only exchanges with the least round trip, so it missed a standstill on a lengthened route | It also compares exchanges that repeat each other |
+| Exchanges that span a standstill spoiled the reference of the link's bounds | Any three consecutive ones of the last six serve |
+| Two standstills added up to a wrong rate, whose translation covers no move | A jump between two exchanges is no rate |
+| A real standstill cancelled one that a route change had imitated | Both are covered |
+
+37 of 20,000 new cases still have a false bound. Many are calls that start as the allowance of 3.5 s ends, or follow a route change or another standstill. They were not traced.
+
+Widening all trunks of a relay by the standstill that one had proven was tried and made it worse, with 80 false bounds in 2,400 cases against 29.
