@@ -60,6 +60,12 @@ void SimulatedCaller::set_stopped(bool is_stopped) {
   set_timer(get_time());
 }
 
+void SimulatedCaller::set_second_network_up(bool is_up) {
+  if (!call_ || !call_->client) return;
+  is_up ? call_->client->set_network(1, {.is_metered = true}) : call_->client->remove_network(get_local_time(), 1);
+  set_timer(get_time());
+}
+
 const Client* SimulatedCaller::get_client() const { return call_ && call_->client ? &*call_->client : nullptr; }
 
 void SimulatedCaller::process_datagram(const NetworkPath& source, MutableBytes datagram, Duration /*socket_delay*/) {

@@ -21,6 +21,8 @@ class SimulatedCaller final : public SimulatedProcess {
   // While stopped there is no SDK instance; a new one starts from the first ticket.
   void set_stopped(bool is_stopped);
   void set_muted(bool is_muted) { is_muted_ = is_muted; }
+  // Gives the SDK instance the second network of the caller's group, or takes it away.
+  void set_second_network_up(bool is_up);
 
   // Null while there is no SDK instance.
   const Client* get_client() const;

@@ -64,6 +64,14 @@ void SimulatedControl::submit_request(const CallRequest& request, const ReplyCal
   });
 }
 
+void SimulatedControl::change_policy(const std::vector<PolicyChange>& changes, const PolicyCallback& callback) {
+  scheduler_.schedule_after(kBackendDelay, [this, changes, callback] {
+    if (!leader_index_ || !nodes_[*leader_index_].is_running()) return;
+    nodes_[*leader_index_].service->change_policy(changes, callback);
+    start_commit();
+  });
+}
+
 std::optional<ControlUpdate> SimulatedControl::receive_load_report(RelayIndex relay, const LoadReport& report) {
   std::optional<ControlUpdate> update;
   std::vector<Endpoint> senders{Endpoint::for_relay(timeline_.get_scenario(), relay)};

@@ -24,6 +24,8 @@ class SimulatedControl {
   std::optional<ControlUpdate> receive_load_report(RelayIndex relay, const LoadReport& report);
   // event is a partition, or a kill or pause of a control node. It outlives this object.
   void apply_event(const Event& event, bool is_undo);
+  // Does nothing while there is no leader.
+  void change_policy(const std::vector<PolicyChange>& changes, const PolicyCallback& callback);
   void set_keys(const MeshKeys& keys);
 
   const MeshKeys& get_keys() const { return config_.keys; }
