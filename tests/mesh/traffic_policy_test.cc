@@ -227,5 +227,31 @@ TEST_F(PolicyDeadlineTest, AudioThatFitsNowhereElseKeepsADrainedTransitRegion) {
   EXPECT_THAT(list_routes(), testing::Contains(Route{1, 3, 2}));
 }
 
+TEST_F(PolicyDeadlineTest, CallersOfADrainedRegionDoNotOverloadItsLinks) {
+  set_delays({20ms, 40ms, 40ms});
+  std::map<std::pair<RelayId, RelayId>, Instant> idle_times;
+  // Region a has 800 kbit/s to b and 400 to c. Its 24 callers need about twice their sum.
+  mesh_.filter = [&, delay_datagram = mesh_.filter](MemoryMesh::Datagram& datagram) {
+    delay_datagram(datagram);
+    const std::pair regions(nodes_[datagram.source].first, nodes_[datagram.destination].first);
+    if ((regions.first == 1) == (regions.second == 1)) return true;
+    const Duration delay = datagram.arrival_time - mesh_.get_time();
+    const bool has_passed =
+        mesh_.pass_bottleneck(datagram, 10us * (regions.first + regions.second - 2), idle_times[regions]);
+    datagram.arrival_time += delay;
+    return has_passed;
+  };
+  std::vector<std::pair<MemoryMesh::Caller*, MemoryMesh::Caller*>> calls;
+  for (CallId call_id = 1; call_id <= 12; ++call_id)
+    calls.emplace_back(&add_caller(call_id, 0, {1, 2}, {1, 2}, 10ms), &add_caller(call_id, 1, {1, 2}, {1, 2}, 10ms));
+  mesh_.run_for(5s);
+  apply_rules({drain_target({PolicyScope::kRegion, "a"})});
+  mesh_.run_for(60s);
+  for (const auto& [first, second] : calls) {
+    for (const auto& [sender, receiver] : {std::pair(first, second), std::pair(second, first)})
+      EXPECT_GE(static_cast<double>(receiver->deliveries[0].size()) / sender->offered_counts[0], 0.98);
+  }
+}
+
 }  // namespace
 }  // namespace wovenline

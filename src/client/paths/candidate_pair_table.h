@@ -99,6 +99,7 @@ class CandidatePairTable {
   bool can_escape_full_link() const;
   // Whether a trial of candidate needs neither a backoff nor duplicates.
   bool is_urgent(const Candidate& candidate) const;
+  bool should_return_to_drained_relay(const Candidate& candidate) const;
   // Whether a call may leave its closing path for candidate.
   bool may_succeed_closing_path(const Candidate& candidate) const;
   std::optional<Motive> find_motive(const Candidate& candidate);
@@ -129,6 +130,9 @@ class CandidatePairTable {
   Instant impairment_start_time_ = kNever;
   // Since when the selected path has been closing.
   Instant closing_start_time_ = kNever;
+  // The trials that would leave a region which the policy drains, and the start of the last.
+  int region_exit_count_ = 0;
+  Instant region_exit_time_ = kDistantPast;
   bool needs_alternatives_ = false;
   bool needs_port_ = false;
   std::optional<Trial> trial_;

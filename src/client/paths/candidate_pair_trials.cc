@@ -16,6 +16,8 @@ constexpr Duration kFallbackTime = 4s;
 constexpr Duration kNearRelayWaitTime = 2500ms;
 // A dial, a receipt and a trial over a long link.
 constexpr Duration kPeerMoveTime = 4s;
+// Each attempt to leave a region by choice multiplies the wait for the next by 16, up to this power of two.
+constexpr int kMaxRegionExitShift = 6;
 // A trial measures one direction, and the move changes the other too.
 constexpr Duration kMaxOptionalMoveDelay = kMaxSafeDelay - 30ms;
 // The delays of two pairs over one physical path differ by less.
@@ -53,6 +55,7 @@ void CandidatePairTable::run_trials() {
           (conditions_.is_degraded || path.is_remote ? kHighLossFraction : kImpairedLossFraction) ||
       path.get_link_delay() > kMaxLinkDelay;
   impairment_start_time_ = is_impaired ? std::min(impairment_start_time_, now_) : kNever;
+  if (!path.cost.is_closing && !path.cost.is_outside_home) region_exit_count_ = 0;
   closing_start_time_ = path.cost.is_closing ? std::min(closing_start_time_, now_) : kNever;
   needs_alternatives_ =
       is_link_impaired() && (conditions_.is_degraded || path.get_loss_fraction() > kImpairedLossFraction);
@@ -95,7 +98,7 @@ bool CandidatePairTable::can_escape_full_link() const {
 bool CandidatePairTable::is_urgent(const Candidate& candidate) const {
   const AccessPath& path = *candidate.path;
   const AccessPath& current = *selected_.path;
-  if (current.must_be_left()) return true;
+  if (current.must_be_left() || should_return_to_drained_relay(candidate)) return true;
   if (!is_link_impaired()) return false;
   if (is_prefix(path, current) && candidate.is_valid() && !conditions_.is_mesh_congested) return true;
   // A full link to a remote relay passes some audio, which ends the interruption but not the loss.
@@ -108,13 +111,25 @@ bool CandidatePairTable::is_path_in_use(PathId id) const {
          id == fallback_pair_.path_id || (trial_ && id == trial_->pair.path_id);
 }
 
+// Nothing sheds the link to another region, so its overload lasts until callers leave it.
+bool CandidatePairTable::should_return_to_drained_relay(const Candidate& candidate) const {
+  const AccessPath& current = *selected_.path;
+  return candidate.path->is_drain_optional && is_prefix(*candidate.path, current) &&
+         (current.is_congested() || conditions_.is_degraded) && !candidate.path->is_congested() &&
+         candidate.route->egress == plan_.selected.egress &&
+         (candidate.is_valid() || now_ >= candidate.route->validator.get_retry_time());
+}
+
 bool CandidatePairTable::may_succeed_closing_path(const Candidate& candidate) const {
   // The peer detaches from a relay soon after it has withdrawn it.
   if (!egresses_.contains(candidate.route->egress)) return false;
   if (selected_.path->is_drain_optional && candidate.path->region != selected_.path->region) {
     // The link to another region would load a full trunk outside its controller.
     if (evades_shedding(candidate) && !evades_shedding(selected_)) return false;
-    if (conditions_.moves_after_peer && now_ - closing_start_time_ < kPeerMoveTime) return false;
+    // All callers of the region hear of the drain at once, and the link may hold only some of them.
+    const Duration wait_time = (conditions_.moves_after_peer ? kPeerMoveTime : 0s) +
+                               return_delay_ * (1 << std::min(4 * region_exit_count_, kMaxRegionExitShift));
+    if (now_ - std::max(closing_start_time_, region_exit_time_) < wait_time) return false;
   }
   if (!evades_shedding(candidate) || evades_shedding(selected_)) return true;
   const bool has_near_relay = std::ranges::any_of(paths_, [](const AccessPath* path) {
@@ -126,11 +141,15 @@ bool CandidatePairTable::may_succeed_closing_path(const Candidate& candidate) co
 std::optional<CandidatePairTable::Motive> CandidatePairTable::find_motive(const Candidate& candidate) {
   const auto& [path, route] = candidate;
   const AccessPath& current = *selected_.path;
-  if (path->cost.is_closing ||
+  if (should_return_to_drained_relay(candidate)) return Motive::kLink;
+  // A call that stays at a drained relay still follows its peer's preference of an egress.
+  const bool keeps_drained_path = path == &current && current.is_drain_optional;
+  if ((path->cost.is_closing && !keeps_drained_path) ||
       (route->egress != plan_.selected.egress && route->egress != egresses_.front() && !is_likely_valid(candidate)) ||
       (route != selected_.route && now_ < route->validator.get_retry_time()))
     return std::nullopt;
-  if (current.cost.is_closing) return may_succeed_closing_path(candidate) ? std::optional(Motive::kCost) : std::nullopt;
+  if (current.cost.is_closing && !keeps_drained_path)
+    return may_succeed_closing_path(candidate) ? std::optional(Motive::kCost) : std::nullopt;
   if (path->is_overloaded || path->doubt_time != kNever) return std::nullopt;
   // The callers of a local call change their relay together, so that the call crosses no trunk meanwhile.
   const bool returns_with_peer = conditions_.is_local && current.relay == plan_.selected.egress;
@@ -178,6 +197,10 @@ void CandidatePairTable::start_trial() {
                       get_trial_cost(candidate));
   });
   trial_ = {best.get_pair(), *find_motive(best), now_};
+  if (selected_.path->is_drain_optional && best.path->region != selected_.path->region) {
+    ++region_exit_count_;
+    region_exit_time_ = now_;
+  }
   if (best.path->carrier != selected_.path->carrier) find_or_add_carrier(best.path->carrier).trial_start_time = now_;
 }
 
@@ -255,7 +278,7 @@ bool CandidatePairTable::is_improvement(const Candidate& candidate, Motive motiv
   if (selected_.is_valid() && delay > std::max(kMaxSafeDelay, current_delay + kDelayTolerance)) return false;
   switch (motive) {
     case Motive::kLink:
-      if (is_prefix(path, current) && !conditions_.is_mesh_congested)
+      if (is_prefix(path, current) && (!conditions_.is_mesh_congested || path.is_drain_optional))
         return path.get_link_delay() < current.get_link_delay();
       return path.get_link_delay() + kMinLinkDelayGain < current.get_link_delay() &&
              (is_faster(path, current) || 4 * path.get_loss_fraction() < current.get_loss_fraction());

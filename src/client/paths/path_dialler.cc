@@ -211,7 +211,8 @@ bool PathDialler::require_relay(const RelayRow& relay, LocalNetwork& network) {
     const bool has_carrier = shares_network ? path.carrier == selected->carrier : !path.cost.uses_tls;
     if (!is_relay_path(path) || !path.is_valid() || !has_carrier) continue;
     // A draining relay waits for its standbys to leave.
-    const bool may_be_needed = demand_.is_recovering || (path.is_drain_optional && !is_selected_usable());
+    const bool may_be_needed =
+        demand_.is_recovering || (path.is_drain_optional && (!is_selected_usable() || selected->is_remote));
     if (!path.cost.is_closing || may_be_needed) connection->needed_time = context_.now;
     if (path.cost.is_closing || !is_selected || (!needs_tls && !demand_.needs_alternatives)) return true;
   }
