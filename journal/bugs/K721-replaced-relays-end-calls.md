@@ -20,7 +20,9 @@ Its table of 20 relays also replaced only rows whose dial had failed, so rows th
 
 ## Test
 
-`RelayReplacementTest`. Both original cases pass, with longest gaps of 40 and 51 ms.
+`RelayReplacementTest`. Both original cases pass, with longest gaps of 40 and 51 ms. `OperationSearch` replaces every relay twice under random link conditions.
+
+On real processes, 20 video calls behind a link of 3.6 Mbit/s had all four relays replaced twice. They lost no audio.
 
 ## Cost
 

@@ -35,7 +35,7 @@ Simulated, 20 video calls, whose audio is about 1.3 Mbit/s:
 ## Cost
 
 Probes and a standby's audio now cross a full trunk, and displace a little video while they last. Where audio fills about 90% of the link, a cut still gave
-a gap of 1.0 to 1.4 s on 2 of 6 seeds, and callers do not return while their probes are shed.
+a gap of 1.0 to 1.4 s on 2 of 6 seeds, and callers do not return while their probes are shed. That part is open: `AudioFilledTrunk.CallersReturnToARestartedRelay`.
 
 ## What failed
 

@@ -45,13 +45,17 @@ from = "a"
 to = "b"
 video_kbit_s = [150, 400]
 key_frames_on_demand = true
+access = {{ delay_ms = {9} }}
 {8})",
                         end_second_ + 2 * kStepSeconds, seed, worker_count_, relay_count_, links,
                         fmt::join(events_, ",\n"), kFirstOperationSecond, kCallCount,
-                        operation == Operation::kLateNetwork ? "tls = true\nsecond_access = { delay_ms = 20 }" : "");
+                        operation == Operation::kLateNetwork ? "tls = true\nsecond_access = { delay_ms = 20 }" : "",
+                        access_delay_ms_);
   }
 
   const std::string& get_text() const { return text_; }
+
+  bool is_video_lossless() const { return is_video_lossless_; }
 
   Json play_operation() {
     Simulation simulation(parse_scenario(text_, "operation.toml"), 1);
@@ -71,8 +75,12 @@ key_frames_on_demand = true
     std::string conditions = fmt::format("delay_ms = {}", is_long ? 130 : 35);
     if (is_full)
       conditions += fmt::format(", capacity_mbit_s = {}", 1.4 + 0.5 * static_cast<double>(random_.draw_below(4)));
-    if (!is_full && random_.draw_chance(0.5)) conditions += ", loss_percent = 10";
-    if (random_.draw_chance(0.4)) conditions += ", mtu = 1400";
+    const bool is_lossy = !is_full && random_.draw_chance(0.4);
+    if (is_lossy) conditions += ", loss_percent = 10";
+    access_delay_ms_ = is_long ? 20 : 50;
+    is_video_lossless_ =
+        !is_full && !is_lossy && (operation_ == Operation::kKeyRotation || operation_ == Operation::kLaneMove);
+    if (random_.draw_chance(0.7)) conditions += ", mtu = 1400";
     const uint64_t detour_hop_ms = 40 + 50 * random_.draw_below(4);
     return fmt::format(R"({{ between = ["a", "b"], {0} }}, {{ between = ["a", "c"], delay_ms = {1} }},
 {{ between = ["b", "c"], delay_ms = {1} }})",
@@ -144,7 +152,7 @@ key_frames_on_demand = true
 
   // Half of the workers are busy, and then the other half.
   void move_lanes(Simulation& simulation) const {
-    constexpr Duration kInterval = 100ms;
+    static constexpr Duration kInterval = 100ms;
     for (int step = 0; step < 150; ++step) {
       const auto record_loads = [this, step](SimulatedRelay& node) {
         for (int worker = 0; worker < worker_count_; ++worker) {
@@ -172,6 +180,8 @@ key_frames_on_demand = true
   Random random_;
   int relay_count_ = 0;
   int worker_count_ = 0;
+  int access_delay_ms_ = 0;
+  bool is_video_lossless_ = false;
   int end_second_ = kFirstOperationSecond;
   std::vector<std::string> events_;
   std::string text_;
@@ -189,6 +199,10 @@ TEST_P(OperationSearch, NoGapExceedsASecondAndEveryFlowKeepsItsAudio) {
     EXPECT_TRUE(report["exit_status"] == 0 && audio["max_gap_ms"] < 1000 && audio["min_flow_on_time_percent"] >= 98)
         << fmt::format("seed {}: a gap of {} ms, a flow at {}%, violations {}\n{}", seed, audio["max_gap_ms"].dump(),
                        audio["min_flow_on_time_percent"].dump(), report["violations"].dump(), run.get_text());
+    const double video_percent = report["windows"]["operation"]["video0"]["on_time_percent"];
+    EXPECT_TRUE(!run.is_video_lossless() || video_percent >= 99.95)
+        << "seed " << seed << ": video0 at " << video_percent << "%\n"
+        << run.get_text();
   }
 }
 
