@@ -23,6 +23,7 @@ Its table of 20 relays also replaced only rows whose dial had failed, so rows th
 `RelayReplacementTest`. Both original cases pass, with longest gaps of 40 and 51 ms. `OperationSearch` replaces every relay twice under random link conditions.
 
 On real processes, 20 video calls behind a link of 3.6 Mbit/s had all four relays replaced twice. They lost no audio.
+On the SDK of 0.3.0 every call survived too, in two runs, but the longest gaps were 1.2 and 1.8 s, and the worst flows had 97 and 95%.
 
 ## Cost
 

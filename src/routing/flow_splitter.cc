@@ -10,6 +10,9 @@
 namespace wovenline {
 namespace {
 
+// A move from a path that works leaves each flow this much time for jitter, unless it adds next to no delay.
+constexpr Duration kMoveDelayMargin = 20ms;
+constexpr Duration kEqualDelayTolerance = 5ms;
 // The score of each step of PathHealth.
 constexpr float kSuspectCost = 200;
 // After a partition most idle links that look usable are dead, and each one that is tried costs about 150 ms of audio.
@@ -380,16 +383,38 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_improvement(Instant now, Ca
               now - from_seconds(to_seconds(kHysteresisHalfLife) * half_life_count)};
 }
 
+// A trial shows whether a path delivers, but not whether that is in time for the callers' own links.
+PathWeights FlowSplitter::find_timely_weights(const FlowSlot& slot, const Move& move) const {
+  if (!move.needs_trial) return move.weights;
+  const Duration max_delay = std::max(slot.get_max_delay() - kMoveDelayMargin,
+                                      from_milliseconds(paths_[slot.path].metrics.delay_ms) + kEqualDelayTolerance);
+  PathWeights weights = move.weights;
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    if (from_milliseconds(paths_[index].metrics.delay_ms) > max_delay) weights[index] = 0;
+  }
+  const float sum = std::accumulate(weights.begin(), weights.end(), 0.0F);
+  if (weights == move.weights || sum == 0) return weights;
+  for (float& weight : weights) weight /= sum;
+  return weights;
+}
+
 void FlowSplitter::execute_move(Instant now, CandidatePath& path, const Move& move) {
   const auto path_index = static_cast<PathIndex>(&path - paths_.data());
   if (move.fraction >= 1) path.evacuation_time = now;
   SlotList slots = slots_.list_slots(path_index);
-  std::erase_if(slots, [&](const FlowSlot* slot) { return slot->move_time > move.latest_move_time; });
+  std::erase_if(slots, [&](const FlowSlot* slot) {
+    return slot->move_time > move.latest_move_time || find_timely_weights(*slot, move) == PathWeights{};
+  });
   const double slot_count =
       move.fraction * static_cast<double>(slots.size()) + path.move_remainder.value_or(random_.draw_fraction());
   slots.resize(std::min(static_cast<size_t>(slot_count), slots.size()));
   path.move_remainder = slot_count - std::floor(slot_count);
-  slots_.move_slots(now, slots, move.weights);
+  SlotList unrestricted_slots;
+  for (FlowSlot* slot : slots) {
+    const PathWeights weights = find_timely_weights(*slot, move);
+    weights == move.weights ? unrestricted_slots.push_back(slot) : slots_.move_slots(now, {slot}, weights);
+  }
+  slots_.move_slots(now, unrestricted_slots, move.weights);
   for (FlowSlot* slot : slots) {
     if (move.needs_trial) slot->fallback_path = path_index;
     if (slot->evacuated_path == kNoPath && path.health == PathHealth::kDown) slot->evacuated_path = path_index;

@@ -44,6 +44,8 @@ class FlowSplitter {
   std::optional<Move> plan_offload(Instant now, CandidatePath& path) const;
   std::optional<Move> plan_queue_offload(Instant now, CandidatePath& path) const;
   std::optional<Move> plan_improvement(Instant now, CandidatePath& path) const;
+  // The weights of move without the paths on which a flow of slot would be late; all zero if none remains.
+  PathWeights find_timely_weights(const FlowSlot& slot, const Move& move) const;
   void execute_move(Instant now, CandidatePath& path, const Move& move);
   // Returns the slots whose move has proved wrong: the failure was a false alarm, or the new path failed its trial.
   void revert_moves(Instant now);

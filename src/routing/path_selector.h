@@ -35,8 +35,8 @@ class PathSelector {
   void set_neighbour_usable(Instant now, RelayId neighbour, bool usable);
 
   // Called for every packet that enters the mesh here for another relay, shed ones included. Returns null if egress
-  // is unreachable. The result is valid until the next call of any method. A flow ignores the operator's policy while
-  // its path under that policy takes longer than max_delay.
+  // is unreachable. The result is valid until the next call of any method. On a path longer than max_delay, the flow is
+  // late. No optional move takes it there, and it ignores a policy that would.
   const PathChoice* select_path(Instant now, RelayId egress, uint64_t flow_hash, Priority priority, size_t size,
                                 Duration max_delay = Duration::max());
 

@@ -52,6 +52,7 @@ void SlotTable::update_rates(Instant now) {
     layer_demands_[layer] = std::max(sample, layer_demands_[layer] / 2);
   }
   for (FlowSlot& slot : slots_) {
+    if (slot.idle_interval_count == 0) slot.max_delays = {Duration::max(), slot.max_delays[0]};
     if (slot.path == kNoPath || ++slot.idle_interval_count <= kMaxIdleIntervalCount) continue;
     assign_slot(slot, kNoPath);
     slot = {};

@@ -35,6 +35,11 @@ struct FlowSlot {
   // The share of the slot's bytes below moved_limit.
   float moved_share = 1;
   Instant move_time = kDistantPast;
+  // The least route delay at which one of its flows is late, in the running and in the previous interval of the rates.
+  std::array<Duration, 2> max_delays{Duration::max(), Duration::max()};
+
+  void record_max_delay(Duration max_delay) { max_delays[0] = std::min(max_delays[0], max_delay); }
+  Duration get_max_delay() const { return std::ranges::min(max_delays); }
 };
 
 using SlotList = std::vector<FlowSlot*>;

@@ -131,6 +131,11 @@ bool CandidatePairTable::may_succeed_closing_path(const Candidate& candidate) co
                                return_delay_ * (1 << std::min(4 * region_exit_count_, kMaxRegionExitShift));
     if (now_ - std::max(closing_start_time_, region_exit_time_) < wait_time) return false;
   }
+  // A slow link to another region leaves no time for repair, and a near relay may be about to answer.
+  if (candidate.path->is_remote && !selected_.path->is_remote && candidate.path->get_link_delay() > kMaxLinkDelay &&
+      now_ - closing_start_time_ < 2 * kNearRelayWaitTime &&
+      std::ranges::any_of(paths_, [](const AccessPath* path) { return !path->is_remote && !path->has_link(); }))
+    return false;
   if (!evades_shedding(candidate) || evades_shedding(selected_)) return true;
   const bool has_near_relay = std::ranges::any_of(paths_, [](const AccessPath* path) {
     return path->is_valid() && path->has_route && !path->is_remote && !path->cost.is_closing;

@@ -121,11 +121,11 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
 
   // caller_uplink.cc
   bool may_send_while_not_current(Stream stream) const;
-  // Returns the longest route delay to which the operator's policy may move this flow.
+  // Returns the route delay beyond which this flow's packets are late.
   Duration update_route_budget(const PacketHeader& header);
   void echo_probe(CallerLink& link, const Packet& packet);
 
-  // Of the caller's packets at this relay. Empty without a policy.
+  // Of the caller's packets at this relay.
   std::optional<Duration> mean_time_left_;
   uint64_t policed_packets_ = 0;
   // See CallerDetails::exceeds_ticket.

@@ -12,8 +12,6 @@ constexpr Duration kRateChangeTime = 2s;
 constexpr double kMaxEchoesPerSecond = 50;
 // In packets.
 constexpr int kBudgetMemory = 32;
-// For jitter, and a retransmission on a caller's link.
-constexpr Duration kRouteDelayMargin = 60ms;
 
 }  // namespace
 
@@ -61,16 +59,14 @@ void CallerSession::handle_packet(CallerLink& link, Packet& packet) {
   record_route(result);
 }
 
-// Only a policy needs the budget. It follows audio and reports, which do not wait behind video.
+// The budget follows audio and reports, which do not wait behind video.
 Duration CallerSession::update_route_budget(const PacketHeader& header) {
-  if (!worker_.topology->has_policy_rules()) {
-    mean_time_left_.reset();
-  } else if (!is_video(header.stream) && header.translation) {
+  if (!is_video(header.stream) && header.translation) {
     const Duration time_left = parts_.forwarder.get_time_left(header);
     mean_time_left_ =
         time_left + (mean_time_left_.value_or(time_left) - time_left) * (kBudgetMemory - 1) / kBudgetMemory;
   }
-  return mean_time_left_ ? *mean_time_left_ - kRouteDelayMargin : Duration::max();
+  return mean_time_left_.value_or(Duration::max());
 }
 
 void CallerSession::echo_probe(CallerLink& link, const Packet& packet) {
