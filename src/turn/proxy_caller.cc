@@ -345,6 +345,11 @@ void ProxyCaller::send_report() {
   first_report_time_ = std::min(first_report_time_, report_time_);
   informed_peer_id_ = peer_.get_running_instance();
   send_report_to(peer_.get_relays());
+  // A packet cannot return to its ingress, so one for a relay that has lost the peer never reaches the peer here.
+  const RelayId self = worker_.shared.config.self.id;
+  if (peer_.get_primary_relay() != self && peer_.get_relays().contains(self) &&
+      (!peer_.has_received_from_peer() || peer_.is_peer_silent()))
+    send_report_to({self});
 }
 
 void ProxyCaller::send_report_to(const AttachmentList& peer_relays) {
@@ -364,6 +369,8 @@ void ProxyCaller::send_report_to(const AttachmentList& peer_relays) {
 
 void ProxyCaller::update_heartbeat() {
   update_heartbeat_reception(context_, peer_, receiver_, status_);
+  // An instance that has taken over continues a call, whether or not it has heard the peer.
+  context_.heartbeat.awaits_peer &= succession_ == Succession::kNone;
   context_.heartbeat.quality.takeover_count = context_.get_failover_count();
 }
 

@@ -49,6 +49,7 @@ std::optional<ServingNotice> SiblingRelay::receive_notice(const Packet& packet) 
   if (!notice) return std::nullopt;
   notice_time_ = notice->kind == ServingNotice::Kind::kServing ? worker_.now : kDistantPast;
   start_time_ = notice->uptime_ms ? worker_.now - *notice->uptime_ms * 1ms : kDistantPast;
+  incarnation_ = find_incarnation();
   is_stopping_ = notice->is_stopping;
   return notice;
 }
@@ -65,6 +66,16 @@ void SiblingRelay::forward_packet_to(RelayId relay, Packet packet) {
 }
 
 bool SiblingRelay::is_serving() const { return worker_.now - notice_time_ < kNoticeLifetime; }
+
+std::optional<uint16_t> SiblingRelay::find_incarnation() const {
+  const NodeIndex node = worker_.topology->get_directory().find_node(id_);
+  return node != kNoNode ? std::optional(worker_.topology->get_advert(node).header.incarnation) : std::nullopt;
+}
+
+// It can answer probes again before its failure is confirmed.
+bool SiblingRelay::has_restarted() const {
+  return worker_.now - notice_time_ < 2 * kNoticeLifetime && incarnation_ && find_incarnation() != incarnation_;
+}
 
 bool SiblingRelay::is_unreachable(RelayId relay) {
   const PathChoice* path = worker_.paths.select_path(worker_.now, relay, call_id_, 0, 0);

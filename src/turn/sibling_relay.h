@@ -58,14 +58,16 @@ class SiblingRelay {
   // When the instance with which it serves has started; kDistantPast if there is none, or that is unknown.
   Instant get_start_time() const { return is_serving() ? start_time_ : kDistantPast; }
   bool was_crossed(const PacketHeader& header) const { return header.route.contains(id_); }
-  // Whether this relay cannot reach the sibling.
-  bool detect_failure() { return id_ == kNoRelay || is_unreachable(id_); }
+  // Whether this relay cannot reach the sibling, or that has restarted while it served.
+  bool detect_failure() { return id_ == kNoRelay || is_unreachable(id_) || has_restarted(); }
   // Whether that is not this relay's own isolation. It keeps the paths under probes, so a standby calls it several
   // times a second.
   bool confirm_failure();
 
  private:
   void forward_packet_to(RelayId relay, Packet packet);
+  bool has_restarted() const;
+  std::optional<uint16_t> find_incarnation() const;
   bool is_unreachable(RelayId relay);
 
   Worker& worker_;
@@ -80,6 +82,8 @@ class SiblingRelay {
   Instant notice_time_ = kDistantPast;
   Instant start_time_ = kDistantPast;
   bool is_stopping_ = false;
+  // Of the sibling's advert at its last notice.
+  std::optional<uint16_t> incarnation_;
   // A failure of the sibling counts from this time on.
   Instant confirmation_time_ = kDistantPast;
 };

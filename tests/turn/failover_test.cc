@@ -369,6 +369,17 @@ TEST_F(TurnFailoverTest, ChecksOfAClientThatHasMovedDoNotProlongADrain) {
   EXPECT_TRUE(mesh_.get_relay(1).is_drained());
 }
 
+TEST_F(TurnFailoverTest, NoticesOfTheStandbyDoNotProlongADrain) {
+  mesh_.get_relay(1).begin_drain();
+  send_media(mesh_, {&primary_, &peer_}, 200ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 4s);
+  for (int step = 0; step < 20; ++step) {
+    send_media(mesh_, {&standby_, &peer_}, 100ms);
+    ASSERT_TRUE(mesh_.get_relay(1).is_drained());
+  }
+}
+
 TEST_F(TurnFailoverTest, PausedPrimaryReportsOnlyTheOutageBeforeTheTakeover) {
   mesh_.pause_relay(1, 5s);
   send_media(mesh_, {&peer_}, 400ms);
@@ -474,6 +485,22 @@ TEST_P(TurnSharedRelayTest, DrainSilencesAnOldPairWhileNeitherClientFollowsTheOf
   const size_t packet_count = count_packets({clients_[0][1]}) + count_packets({clients_[1][1]});
   run_call(0, 0, 1s);
   EXPECT_GE(count_packets({clients_[0][1]}) + count_packets({clients_[1][1]}), packet_count + 50);
+}
+
+TEST_P(TurnSharedRelayTest, ClientsFindEachOtherAfterARestartWithoutAPause) {
+  mesh_.restart_relay(1, mesh_.get_address(1));
+  run_call(0, 0, 700ms);
+  EXPECT_EQ(answered_.size(), 2);
+  run_call(1, 1, 1s);
+  for (const auto& clients : clients_) EXPECT_GE(count_packets({clients[1]}), 48);
+}
+
+TEST_P(TurnSharedRelayTest, ClientWhosePeerDoesNotFollowIsDegraded) {
+  for (const RelayId relay : {1, 2}) ASSERT_EQ(mesh_.get_relay(relay).get_status().degraded_caller_count, 0);
+  clients_[1][1]->report_stream_end();
+  mesh_.pause_relay(1, 1h);
+  run_call(1, 0, 3s);
+  EXPECT_EQ(mesh_.get_relay(2).get_status().degraded_caller_count, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(OffsetsMs, TurnSharedRelayTest, testing::Values(0, 20, 50, 80));
