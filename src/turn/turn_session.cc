@@ -34,6 +34,8 @@ constexpr Duration kMaxCloseDuration = 1s;
 constexpr size_t kMaxCheckSize = 1024;
 constexpr uint8_t kDtlsHandshakeType = 22;
 
+std::string get_username(Bytes check) { return decode_stun(check).value_or(StunMessage{}).username.value_or(""); }
+
 size_t find_relay_index(const Worker& worker, const TurnTerms& terms) {
   return std::ranges::find(terms.relays, worker.shared.config.self.id) - terms.relays.begin();
 }
@@ -144,7 +146,10 @@ bool TurnSession::receive_stun(const IcePair& pair, Bytes payload) {
 
 bool TurnSession::accepts_check() {
   // A steered client checks the standby's pairs while it is served. Any other does so only while it connects.
-  if (pairs_.is_steered() ? has_sibling_failed_ : sibling_.detect_failure() || sibling_.is_stopping()) return true;
+  if (pairs_.is_steered() ? has_sibling_failed_ : sibling_.detect_failure()) return true;
+  // The checks of the pairs in use can outlast the connection's set-up, and move no media.
+  if (!pairs_.is_steered() && sibling_.is_stopping() && !pairs_.is_newest_generation(get_username(peer_check_)))
+    return true;
   if (sibling_.is_serving() || (!peer_check_.empty() && sibling_.detect_failure())) return false;
   unanswered_check_time_ = std::min(unanswered_check_time_, worker_.now);
   return relay_index_ == 0 || worker_.now - unanswered_check_time_ >= kSiblingWaitTime;
@@ -242,7 +247,7 @@ void TurnSession::enter_state(State state) {
   }
   if (caller_ != nullptr)
     has_moved ? caller_->detach_moved_caller(sibling_.get_start_time()) : caller_->detach_caller(false);
-  inherited_username_ = decode_stun(peer_check_).value_or(StunMessage{}).username.value_or("");
+  inherited_username_ = get_username(peer_check_);
   using enum ProxyCaller::Succession;
   const bool is_handover = sibling_.is_serving() && !sibling_.detect_failure();
   caller_ = &ProxyCaller::attach_caller(worker_, grant_,

@@ -547,6 +547,16 @@ TEST_F(TurnUnsteeredClientTest, OnlyAnIceRestartOrDataEndsTheDegradationAfterACr
   EXPECT_FALSE(is_degraded_after_check("peer2:own2"));
 }
 
+TEST_F(TurnUnsteeredClientTest, OnlyAnIceRestartMovesItFromADrainingRelay) {
+  mesh_.get_relay(1).begin_drain();
+  for (const auto& [username, expected_count] : {std::pair("peer:own", 0), std::pair("peer2:own2", 1)}) {
+    send_media(mesh_, {&primary_, &peer_}, 500ms);
+    standby_.send_channel_data(encode_stun({.username = username}));
+    send_media(mesh_, {&primary_, &peer_}, 500ms);
+    EXPECT_EQ(mesh_.get_relay(3).get_status().primary_caller_count, expected_count);
+  }
+}
+
 TEST_F(TurnUnsteeredClientTest, NeedsAnIceRestartAfterACrash) {
   mesh_.pause_relay(1, 1h);
   send_media(mesh_, {&peer_}, 1s);
