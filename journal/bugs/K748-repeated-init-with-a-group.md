@@ -7,3 +7,5 @@
 **Fix.** The check is in the function that both call. It costs nothing.
 
 **Test.** `InitTest.a_repeat_keeps_the_files_of_a_relay_group`.
+
+**Its tester** found no fault.

@@ -9,3 +9,5 @@
 **Test.** `InitTest.a_change_of_the_control_nodes_asks_for_a_reload`.
 
 **What remains.** Nodes whose lists differ still refuse a joint restart, and say so. That protects the ledger.
+
+**Its tester** tried it in part, and found no fault.

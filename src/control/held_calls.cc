@@ -37,8 +37,9 @@ void HeldCalls::update_lists(Instant now, const std::vector<RelayId>& absent_rel
   std::vector<RelayId> new_relays;
   for (const RelayId relay : absent_relays) {
     const RelayState* state = registry_.find_relay(relay);
-    // A relay that was draining has stopped, or its callers have left.
-    if (state != nullptr && !state->report.draining && std::ranges::count(searched_relays_, relay) == 0)
+    if (state == nullptr || std::ranges::count(searched_relays_, relay) > 0) continue;
+    // A relay that drains by itself exits. One that the policy drains keeps the calls that have no other path.
+    if (!state->report.draining || ledger_.get_policy().drains_relay(state->report.contact))
       new_relays.push_back(relay);
   }
   searched_relays_ = absent_relays;

@@ -105,6 +105,18 @@ TEST_F(AbsentRelayTest, RelayWhoseReportsAreRefusedDoesNotExpireAndKeepsItsCalls
   EXPECT_FALSE(has_relay(2));
 }
 
+TEST_F(AbsentRelayTest, LiveCallOfARelayThatThePolicyDrainsOutlastsItsExpiry) {
+  mesh_.get_report(2).active_calls = {{execute_request(make_put("one")).record.call_id}};
+  drain_relay(mesh_.get_report(2).contact.name);
+  mesh_.get_report(2).draining = true;
+  run_for(10s);
+  mesh_.set_running(2, false);
+  wait_for_expiry();
+  run_for(10s);
+  ASSERT_FALSE(has_relay(2));
+  EXPECT_TRUE(has_call("one"));
+}
+
 class HeldCallTest : public AbsentRelayTest {
  protected:
   // Relay 2 had both calls, but one was abandoned before the partition.
