@@ -84,8 +84,11 @@ void ReceptionMonitor::finish_instance(Instant now) {
     add_estimate(index, packet_count, settled_counts_);
     rates_[index].add_packets(end_time, packet_count);
     if (index != kAudioIndex) continue;
-    for (int64_t count = std::min<int64_t>(packet_count, AudioLossWindow::kCapacity); count > 0; --count)
-      missing_audio_.add_packet({std::nullopt, update_time, update_time});
+    // The window holds the newest packets of the outage.
+    for (int64_t age = std::min<int64_t>(packet_count, AudioLossWindow::kCapacity); age > 0; --age) {
+      const Instant send_time = end_time - (end_time - update_time) * age / packet_count;
+      missing_audio_.add_packet({std::nullopt, send_time, send_time});
+    }
   }
 }
 

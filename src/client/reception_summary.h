@@ -26,7 +26,7 @@ inline void update_heartbeat_reception(CallContext& context, const PeerTracker& 
   CallerHeartbeat& heartbeat = context.heartbeat;
   heartbeat.reason = status.get_reason();
   heartbeat.awaits_peer = !peer.has_received_from_peer();
-  heartbeat.reaches_peer = peer.is_report_fresh() && !peer.get_report().peer_silent;
+  heartbeat.reaches_peer = peer.is_report_fresh() && !peer.get_report().peer_silent && !peer.get_report().closed;
   heartbeat.has_other_instance = peer.get_report().knows_other_instance;
   heartbeat.peer_rates_kbit_s = peer.get_report().rates_kbit_s;
   heartbeat.peer_follows_target = peer.get_report().follows_target;

@@ -204,5 +204,23 @@ TEST_P(OfflineOpeningTest, CallerThatHasLostAudioIsNotConnectedBeforeItIsDegrade
 
 INSTANTIATE_TEST_SUITE_P(Outages, OfflineOpeningTest, testing::Values(1700, 4000, 4100, 4200, 12000));
 
+TEST(OfflineRestartTest, CallIsDegradedForAsLongAsAfterAnyOtherOutage) {
+  MemoryMesh mesh{{{}, {}}};
+  const auto [caller, peer] = mesh.add_call(5);
+  peer.payload_sizes = {};
+  mesh.run_for(3s);
+  caller.client.reset();
+  mesh.run_for(8s);
+  const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.block_address(restarted.address, 4s);
+  Duration degraded_time{};
+  for (int step = 0; step < 1000; ++step) {
+    mesh.run_for(10ms);
+    if (restarted.client->get_status() == CallStatus::kDegraded) degraded_time += 10ms;
+  }
+  EXPECT_GE(degraded_time / 1ms, 5000);
+  EXPECT_EQ(peer.client->get_status(), CallStatus::kConnected);
+}
+
 }  // namespace
 }  // namespace wovenline

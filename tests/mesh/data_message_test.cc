@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 #include "wire/data_packet.h"
 
 namespace wovenline {
@@ -151,6 +152,7 @@ TEST(NarrowLinkMessageTest, MessagesInBothDirectionsLeaveAudioOnTime) {
   for (int kbit_s = 84; kbit_s < 98; ++kbit_s)
     bad_count += count_bad_windows_beside_messages(DataRate::from_kbit_s(kbit_s));
   EXPECT_LE(bad_count, 0.05 * 14 * 24);
+  report_expected_failure(bad_count > 0, "K734: some windows stay under 98% beside messages on links that audio fills");
 }
 
 TEST_F(DataMessageTest, HangUpOfThePeerEndsThePendingMessages) {

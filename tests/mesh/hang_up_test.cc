@@ -398,6 +398,19 @@ TEST_F(HangUpAtStandbyTest, RecordsTheFinalCountsIfThePrimaryHasJustCrashed) {
   EXPECT_FALSE(records[0].has_session());
 }
 
+TEST_F(HangUpAtStandbyTest, RecordsNoRouteThatWasFirstUsedAfterThePeersClose) {
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.destination != mesh.get_address(1); };
+  mesh.begin_close(peer);
+  mesh.block_address(mesh.get_address(1), 2s);
+  ASSERT_EQ(caller.client->get_statistics().primary_relay, 3);
+  mesh.close_caller(caller);
+  mesh.block_address(mesh.get_address(1), 100ms);
+  const std::vector<CallQuality> records = mesh.get_relay(3).build_load_report().ended_calls;
+  const auto record = std::ranges::find_if(records, &CallQuality::has_session);
+  ASSERT_NE(record, records.end());
+  EXPECT_TRUE(record->session.routes.empty());
+}
+
 TEST_F(HangUpAtStandbyTest, RecordsNoSessionIfThePrimaryConfirms) {
   mesh.begin_close(caller);
   mesh.run_for(3s);
@@ -590,6 +603,43 @@ TEST_F(HangUpTest, OfAnInstanceThatNoRelayHasAnsweredDoesNotEndTheCallOfOneInAnO
   }
   EXPECT_EQ(other_device.client, nullptr);
   EXPECT_EQ(peer.client->get_status(), CallStatus::kConnected);
+}
+
+TEST_F(HangUpTest, IsExpectedToBeReportedIfAnotherProcessHasJustOpenedTheCall) {
+  const MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.begin_close(caller);
+  mesh.filter = [&](MemoryMesh::Datagram& datagram) {
+    if (datagram.source == successor.address) datagram.arrival_time += 80ms;
+    return true;
+  };
+  Duration ended_time{};
+  for (int step = 0; step < 300; ++step) {
+    mesh.run_for(10ms);
+    if (peer.client->get_status_reason() == StatusReason::kCallEnded) ended_time += 10ms;
+  }
+  EXPECT_LT(ended_time, 500ms);
+  report_expected_failure(ended_time > 0ms,
+                          "K730: a close just after another process has opened the call gives call_ended");
+}
+
+TEST(RecordedRouteTest, IsExpectedToIncludeARouteToAnEgressThatReceivesNothing) {
+  MemoryMesh mesh{std::vector<RelayConfig>(4)};
+  mesh.run_for(3s);
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2, 4}));
+  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2, 4}, {1}));
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return datagram.destination != mesh.get_address(2) || datagram.source == peer.address;
+  };
+  mesh.run_for(5s);
+  mesh.close_caller(caller);
+  mesh.run_for(100ms);
+  const std::vector<CallQuality> records = mesh.get_relay(1).build_load_report().ended_calls;
+  const auto record = std::ranges::find(records, 0, &CallQuality::participant);
+  ASSERT_NE(record, records.end());
+  const auto false_count =
+      std::ranges::count_if(record->session.routes, [](const Route& route) { return route.back() == 2; });
+  EXPECT_LT(false_count, std::ssize(record->session.routes));
+  report_expected_failure(false_count > 0, "K845: a record names a route that delivered nothing");
 }
 
 TEST(LocationStoreTest, WithdrawalOfAHangUpOutlastsTheSuccessorsLocation) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -162,6 +163,21 @@ TEST_P(VideoStartTest, FreezeEndsWithALayerThatWasUnsubscribed) {
   const ReceptionCounts counts = close_receiver();
   EXPECT_EQ(counts.video_freeze_count, 1);
   EXPECT_NEAR(counts.video_freeze_ms, 3240, 45);
+}
+
+TEST(UnmarkedVideoTest, IsExpectedToGetNoRequestForALossInTheFirstSecond) {
+  MemoryMesh mesh{{{}, {}}};
+  mesh.run_for(2s);
+  const auto [sender, receiver] = mesh.add_call(5);
+  mesh.run_for(300ms);
+  const ByteVector payload(400);
+  sender.client->send_frame(mesh.get_time(), Layer::kVideo0, std::vector<Bytes>(1, payload), kDeliveryDeadline);
+  sender.payload_sizes[1] = payload.size();
+  mesh.run_for(5s);
+  ASSERT_GT(receiver.deliveries[1].size(), 240);
+  report_expected_failure(
+      std::ranges::count(sender.events, ClientEvent::Type::kKeyFrameRequested, &ClientEvent::type) == 0,
+      "K733: video whose key frames cannot be recognized gets no request for a first frame that is lost at once");
 }
 
 }  // namespace

@@ -1,0 +1,14 @@
+# K845: a call record named a route that delivered no audio
+
+**Found by** a model-run check of a recorded mesh, on real processes: 17 sessions in 1,051 calls, and one in each of two later runs.
+
+**Cause.** A relay lists a route that is in use at two heartbeats with `reaches_peer`. The SDK set that for any fresh report of a peer that heard it. In the two traced sessions, the peer heard it through another egress, or had just closed the call.
+
+**Fix, in part.** The report of a peer that has closed the call no longer counts.
+
+**What failed.** Requiring the report's receipt for the selected ingress and egress covers a dead egress. But it changed the heartbeats on lossy links, and `CopiesOfAudioDoNotOverloadAPolicer` fell to 89.95%, below its bound of 90%;
+that was not traced. And receipts do not name transit relays: 2 of 216 records of one run still had such a route, and two other runs had none.
+
+**What remains.** A route is listed if the peer hears the caller through detours or another egress for two heartbeats. A full fix needs the delivering route in the receipts.
+
+**Tests.** `HangUpAtStandbyTest.RecordsNoRouteThatWasFirstUsedAfterThePeersClose`, and the expected failure `RecordedRouteTest`.
