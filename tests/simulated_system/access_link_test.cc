@@ -9,13 +9,13 @@ namespace {
 
 // call holds the keys of a group of calls from region a. The far region b and the near region c are linked to it.
 Scenario make_scenario(const std::string& call, const std::string& events = "", int duration_s = 12,
-                       const std::string& windows = "") {
+                       const std::string& further_keys = "") {
   return parse_scenario("duration_s = " + std::to_string(duration_s) + R"(
 regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }, { name = "c", relays = 2 }]
 links = [{ between = ["a", "b"], delay_ms = 20 }, { between = ["a", "c"], delay_ms = 7 },
          { between = ["b", "c"], delay_ms = 22 }]
 calls = [{ name = "main", from = "a", )" +
-                            call + " }]\nevents = [" + events + "]\n" + windows,
+                            call + " }]\nevents = [" + events + "]\n" + further_keys,
                         "test.toml");
 }
 
@@ -106,10 +106,13 @@ TEST_F(AccessLinkTest, AudioDoesNotWaitForAFullDatagramOnASlowLink) {
 }
 
 TEST_F(AccessLinkTest, AudioResumesWithinASecondOfAFallBehindALongQueue) {
-  simulate_scenario(make_scenario(
-      R"(to = "b", count = 6, video_kbit_s = [300, 500, 800], access = { delay_ms = 30, jitter_ms = 10 })",
-      R"({ at_s = 1, action = "set_access", group = "main", capacity_mbit_s = 0.18, queue_ms = 500 })", 7));
-  EXPECT_LE(get_field("/audio/max_gap_ms"), 1000);
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    simulate_scenario(make_scenario(
+        R"(to = "b", count = 6, video_kbit_s = [300, 500, 800], access = { delay_ms = 30, jitter_ms = 10 })",
+        R"({ at_s = 1, action = "set_access", group = "main", capacity_mbit_s = 0.18, queue_ms = 500 })", 7,
+        "seed = " + std::to_string(seed)));
+    EXPECT_LE(get_field("/audio/max_gap_ms"), 1000) << "seed " << seed;
+  }
 }
 
 TEST_F(AccessLinkTest, VideoSharesALongQueueWithTcp) {

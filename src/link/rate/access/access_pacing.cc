@@ -99,7 +99,10 @@ bool needs_audio_pause(const PacingInputs& inputs) {
 void limit_audio(const PacingInputs& inputs, DataRate capacity, RateDecision& decision) {
   const Duration delay = inputs.predicted_delay;
   const DataRate audio_rate = inputs.demand.essential_rate;
-  if (delay > kLateDelayMargin && inputs.history.get_queue_delay() > kMinLateDelay)
+  // The first feedback after a fall ends the pause, but shows only the start of the queue. Without a minimum slack, the
+  // pause's whole backlog would leave at once, arrive late, and delay newer audio on both callers' links.
+  const bool follows_fall = inputs.controller.has_own_queue() && inputs.lateness > kMinPauseLateness;
+  if (follows_fall || (delay > kLateDelayMargin && inputs.history.get_queue_delay() > kMinLateDelay))
     decision.min_slack = std::min(delay + kLateDelayMargin, kDeliveryDeadline);
   if (capacity >= audio_rate * kMinUnbatchedGain && delay < kMinBatchingDelay) return;
   decision.batch_delay = decision.control_interval = kAudioBatchDelay;
