@@ -55,7 +55,6 @@ TEST_P(SeedDependentScenario, IsExpectedToFail) {
 INSTANTIATE_TEST_SUITE_P(
     OtherSeeds, SeedDependentScenario,
     testing::Values(
-        std::tuple("scenarios/extra/severe_loss_with_jitter.toml", 8, 8),
         std::tuple("tests/independent/reproductions/black_hole_slow_neighbour.toml", 30, 170),
         std::tuple("tests/independent/reproductions/call_burst_overloads_relay_cpu.toml", 12, 3),
         std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml", 11, 3),

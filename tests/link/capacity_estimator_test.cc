@@ -86,6 +86,19 @@ TEST(CapacityEstimatorTest, CapacityFoundAfterAnOutageIsAtLeastTheRateBeforeIt) 
   EXPECT_NEAR(estimate_displaced_capacity(/*follows_outage=*/true) / kAudioRate, 1, 0.05);
 }
 
+TEST(CapacityEstimatorTest, SingleFastReportsAfterAnOutageDoNotRaiseTheCapacity) {
+  CapacityEstimator estimator;
+  LanePool pool;
+  estimator.adopt_capacity(Instant{10s}, kAudioRate);
+  const DataRate capacity = estimator.get_capacity();
+  for (Instant now{10s}; now < Instant{11s}; now += kTrunkReportInterval) {
+    const DataRate rate = kAudioRate * (now.time_since_epoch() % 200ms == 175ms ? 2 : 0.5);
+    report_delivery(now, pool, rate, rate);
+    estimator.update_estimate(now, pool, {kAudioRate * 0.5, kAudioRate * 0.5, 80ms, /*follows_outage=*/true});
+  }
+  EXPECT_NEAR(estimator.get_capacity() / capacity, 1, 0.05);
+}
+
 struct SevereLossResult {
   DataRate capacity;
   // After the verdict.

@@ -26,6 +26,16 @@ calls = [{ name = "main", count = 1, from = "a", to = "b", start_s = 8, video_kb
   EXPECT_LE(missed_count, 50);
 }
 
+// The jitter resembles a queue, so only the loss at a higher rate refutes a bottleneck.
+TEST(LinkRegression, SevereLossWithJitterShedsNoAudio) {
+  for (const uint64_t seed : {4, 7, 11, 19, 23}) {
+    const Scenario scenario =
+        load_scenario(std::string(WOVENLINE_SOURCE_DIR) + "/scenarios/extra/severe_loss_with_jitter.toml", seed);
+    const auto audio = Simulation(scenario, 1).finish_run()["audio"];
+    EXPECT_LE(audio["bad_window_percent"].get<double>(), 5) << "seed " << seed;
+  }
+}
+
 TEST(LinkRegression, HeavyLossBetweenStallingRelaysRefusesNoCall) {
   for (const int seed : {3, 10, 18}) {
     const Scenario scenario = parse_scenario("seed = " + std::to_string(seed) + R"(

@@ -20,6 +20,8 @@ constexpr double kConclusiveEvidence = 6.5;
 // Below the first, the capacity has risen. Below the second, there was no bottleneck.
 constexpr double kMinHoldEvidence = 0.5;
 constexpr double kRefutingEvidence = -1;
+// After severe loss has been measured at two rates. Each further test would interrupt the copies that this loss needs.
+constexpr double kRandomLossEvidence = -6;
 // A probe starts from the first, and ends at the second.
 constexpr double kProbeStartEvidence = 2;
 constexpr double kProbeEndEvidence = 4.5;
@@ -27,6 +29,7 @@ constexpr double kProbeEndEvidence = 4.5;
 // A backoff's test needs this much feedback on datagrams that were sent at its rate.
 constexpr Duration kMinTestDuration = 100ms;
 constexpr Duration kMaxTestDuration = 400ms;
+constexpr Duration kMaxAmbiguousTestDuration = 600ms;
 constexpr double kMinTestDatagramCount = 50;
 // A refuted bottleneck that returns within this time needs only kBackoffEvidence.
 constexpr Duration kRepeatedTestTime = 1500ms;
@@ -37,6 +40,8 @@ constexpr Duration kMaxTestedDelay = 60ms;
 constexpr double kMaxBackoffAudioShare = 0.6;
 constexpr double kAudioTestGain = 2.5;
 constexpr double kMinTestedAudioShare = 0.3;
+// Replaces kAudioTestGain at a severe loss, whose copies must fit while the test lasts.
+constexpr double kSevereLossTestGain = 3.2;
 // A known capacity that falls below this share of itself and of the audio is tested again.
 constexpr double kMinUntestedFallShare = 0.5;
 // A path delay from this on makes acknowledgements late.
@@ -109,7 +114,10 @@ void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const
   cross_traffic_.update_state(now, pool, needs.audio_rate);
   // The backlog of an outage and the callers' recovery overflow a bottleneck, whose capacity has not changed.
   bound_capacity_after_outage(now, pool);
-  if (needs.follows_outage && get_capacity() > period.delivered_rate) {
+  // The rate of the first acknowledgements after an outage is too inexact to raise that capacity by itself.
+  if (needs.follows_outage &&
+      get_capacity() >
+          std::min(period.delivered_rate, pool.sum_delivery({now - kProbeThroughputWindow}).delivered_rate)) {
     period_start_time_ = now;
     enter_phase(now, Phase::kHold);
   } else {
@@ -184,7 +192,8 @@ void CapacityEstimator::add_period(Instant now, const Delivery& period) {
                                     period.datagram_count / kLossAveragingCount, 1.0});
     mean_loss_ += (period.get_loss() - mean_loss_) * weight;
   }
-  if (is_backing_off()) return;
+  if (is_backing_off())
+    return loss_response_.add_period(period, /*may_be_raised=*/now - phase_start_time_ > needs_.round_trip_time);
   const PathFit& fit = get_fit();
   if (was_ambiguous && !needs_reports() && fit.path_delay > kMinLongerPathDelay) lossy_path_time_ = now;
   mean_loss_ = std::min(mean_loss_, std::max(fit.random_loss + kLossTolerance, kMaxUsualLoss));
@@ -199,8 +208,7 @@ CapacityEstimator::Phase CapacityEstimator::choose_phase(Instant now, const Lane
     case Phase::kUnlimited:
       return evidence > kBackoffEvidence ? Phase::kBackoff : phase_;
     case Phase::kBackoff:
-      if (evidence >= kRefutingEvidence && !is_test_complete(pool)) return phase_;
-      [[fallthrough]];
+      return evaluate_test(now, pool);
     case Phase::kCompete:
       return evidence > get_required_evidence(now) ? Phase::kHold : Phase::kUnlimited;
     case Phase::kHold:
@@ -221,6 +229,14 @@ CapacityEstimator::Phase CapacityEstimator::choose_phase(Instant now, const Lane
   return phase_;
 }
 
+CapacityEstimator::Phase CapacityEstimator::evaluate_test(Instant now, const LanePool& pool) const {
+  const double evidence = model_.get_evidence();
+  const bool is_complete = evidence < kRefutingEvidence || is_test_complete(pool);
+  if (period_delay_ < kMaxTestedDelay && loss_response_.indicates_random_loss(is_complete)) return Phase::kUnlimited;
+  if (!is_complete) return Phase::kBackoff;
+  return evidence > get_required_evidence(now) ? Phase::kHold : Phase::kUnlimited;
+}
+
 // Load that has fallen below the capacity cannot complete the test. Holding that capacity sheds nothing, and keeps the
 // copies for the past loss from overflowing it again. The media's cost counts only the loss that is no overflow.
 double CapacityEstimator::get_required_evidence(Instant now) const {
@@ -231,6 +247,8 @@ double CapacityEstimator::get_required_evidence(Instant now) const {
 
 bool CapacityEstimator::is_test_complete(const LanePool& pool) const {
   const Delivery test = pool.sum_delivery({phase_start_time_, phase_start_time_});
+  if (loss_response_.is_ambiguous() && period_delay_ < kMaxTestedDelay)
+    return test.duration >= kMaxAmbiguousTestDuration;
   const bool has_feedback = test.duration >= kMinTestDuration && test.datagram_count >= kMinTestDatagramCount;
   return test.duration >= kMaxTestDuration ||
          (model_.get_evidence() > kConclusiveEvidence && (has_feedback || queue_delay_ > kMaxTestedDelay));
@@ -249,7 +267,7 @@ void CapacityEstimator::enter_phase(Instant now, Phase phase) {
     failed_probe_count_ = capacity_ > probe_start_capacity_ * kSufficientHeadroom ? 0 : failed_probe_count_ + 1;
   if (phase == Phase::kUnlimited) {
     if (is_backing_off()) lossy_path_time_ = now;
-    model_.reject_bottleneck(kRefutingEvidence);
+    model_.reject_bottleneck(loss_response_.is_measured() ? kRandomLossEvidence : kRefutingEvidence);
   } else if (phase == Phase::kBackoff && phase_ == Phase::kHold) {
     model_.limit_evidence(capacity_, 0);
     displaced_capacity_ = capacity_;
@@ -259,6 +277,7 @@ void CapacityEstimator::enter_phase(Instant now, Phase phase) {
     model_.limit_evidence(get_fit().capacity, kProbeStartEvidence);
     probe_rate_ = probe_start_capacity_ = capacity_ = std::max(get_fit().capacity, probed_capacity_ * kHoldGain);
   }
+  loss_response_ = {};
   phase_ = phase;
   phase_start_time_ = now;
 }
@@ -282,7 +301,7 @@ DataRate CapacityEstimator::get_send_rate() const {
   if (is_probing()) return probe_rate_;
   if (is_backing_off() && needs_.audio_rate > capacity_ * kMaxBackoffAudioShare && period_delay_ < kMaxTestedDelay &&
       needs_.audio_rate > needs_.media_cost * kMinTestedAudioShare && !needs_.follows_outage)
-    return needs_.audio_rate * kAudioTestGain;
+    return needs_.audio_rate * (loss_response_.has_severe_loss() ? kSevereLossTestGain : kAudioTestGain);
   const double gain = (is_backing_off() ? kBackoffGain : 1) - to_seconds(queue_delay_) / to_seconds(kDrainTime);
   return capacity_ * std::clamp(gain, kMinGain, kHoldGain);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "link/rate/trunk/cross_traffic_detector.h"
+#include "link/rate/trunk/loss_response.h"
 #include "link/rate/trunk/path_model.h"
 
 namespace wovenline {
@@ -63,6 +64,7 @@ class CapacityEstimator {
   void bound_capacity_after_outage(Instant now, const LanePool& pool);
   DataRate measure_throughput(Instant now, const LanePool& pool, Duration window) const;
   Phase choose_phase(Instant now, const LanePool& pool) const;
+  Phase evaluate_test(Instant now, const LanePool& pool) const;
   double get_required_evidence(Instant now) const;
   bool is_test_complete(const LanePool& pool) const;
   bool is_probe_due(Instant now) const;
@@ -71,6 +73,8 @@ class CapacityEstimator {
   void continue_probe(Instant now, const LanePool& pool);
 
   PathModel model_;
+  // Of the running backoff.
+  LossResponse loss_response_;
   CrossTrafficDetector cross_traffic_;
   Phase phase_ = Phase::kUnlimited;
   Instant phase_start_time_ = kDistantPast;
