@@ -50,7 +50,7 @@ windows = [{ name = "after", from_s = 6, until_s = 9 }]
 
 // A pulse adds no delay to a queue that is full, so it must not count as spare capacity.
 TEST(SharedLongQueueTest, ManyCallsKeepTheirAudio) {
-  for (const int seed : {5, 6}) {
+  for (const int seed : {5, 6, 730004, 730013}) {
     const std::string text = fmt::format("seed = {}\n", seed) + R"(duration_s = 24
 regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }, { name = "site", relays = 0 }]
 links = [{ between = ["a", "b"], delay_ms = 70 }, { between = ["site", "a"], delay_ms = 20 }]

@@ -29,6 +29,8 @@ constexpr double kMinLostBurstBytes = 3200;
 // With the first on both callers' links, audio is about to be late. TCP does not let such a queue fall to the second.
 constexpr Duration kLongQueueDelay = 100ms;
 constexpr Duration kDrainedQueueDelay = 40ms;
+// A queue that stays drained for this long has responded to the calls' rates after all.
+constexpr Duration kMinDrainedDuration = 600ms;
 
 // A pacing round needs deliveries of the first multiple of the rate in use, and runs at the second.
 constexpr double kMinPacingRoundShare = 0.6;
@@ -60,6 +62,10 @@ constexpr DataRate kAdditiveGrowth = DataRate::from_kbit_s(15);
 constexpr double kLinearGrowth = 0.02;
 constexpr double kQuadraticGrowth = 0.1;
 constexpr Duration kOverflowMemory = 20s;
+// For this long after a queue with other traffic has stood, loss is tested even if repair could cover it, and for the
+// second the limit of a link without video does not grow. The repair of many calls would keep that queue overflowing.
+constexpr Duration kSharedOverflowMemory = 300ms;
+constexpr Duration kSharedQueueHoldTime = 2s;
 
 }  // namespace
 
@@ -100,10 +106,15 @@ void OverloadLimiter::record_feedback(const LinkFeedback& feedback, const Access
     return;
   }
   if (sample.lost_bytes > 0) loss_time_ = now;
+  const bool is_drained = measurement.history.get_standing_delay() <= kDrainedQueueDelay;
   const bool is_nearly_full =
-      measurement.span && queue.has_recent_queue(now) &&
-      (measurement.history.get_standing_delay() > kDrainedQueueDelay || now - loss_time_ < kDeliveryDeadline);
-  raise_limit(now, sample.end_time - sample.start_time, is_nearly_full);
+      measurement.span && queue.has_recent_queue(now) && (!is_drained || now - loss_time_ < kDeliveryDeadline);
+  if (!is_drained) standing_queue_time_ = now;
+  // Otherwise this link would ignore the next queue, and the tests of the other calls would then fail too.
+  if (now - standing_queue_time_ > kMinDrainedDuration) unresponsive_queue_time_ = kDistantPast;
+  if (measurement.span && queue.has_cross_traffic()) shared_queue_time_ = now;
+  if (measurement.demand.video_rate > DataRate() || now - shared_queue_time_ >= kSharedQueueHoldTime)
+    raise_limit(now, sample.end_time - sample.start_time, is_nearly_full);
   if (queue.has_cross_traffic() && queue.has_recent_queue(now) &&
       queue.get_source() != QueueClassifier::Source::kOwnTraffic)
     detect_long_queue(measurement);
@@ -167,7 +178,9 @@ void OverloadLimiter::detect_long_queue(const AccessMeasurement& measurement) {
 void OverloadLimiter::detect_excess_loss(const Run& sample, const AccessMeasurement& measurement,
                                          const QueueClassifier& queue) {
   const AccessDemand& demand = measurement.demand;
-  const double expected_loss = std::max(random_loss_fraction_, limits_only_repair(demand) ? kRepairableLoss : 0);
+  const bool tolerates_loss =
+      limits_only_repair(demand) && measurement.now - shared_queue_time_ >= kSharedOverflowMemory;
+  const double expected_loss = std::max(random_loss_fraction_, tolerates_loss ? kRepairableLoss : 0);
   excess_loss_ +=
       std::min(sample.get_loss_fraction(), kMaxSampleLoss) - expected_loss * kToleranceFactor - kMinTolerance;
   if (excess_loss_ <= 0) {
@@ -180,7 +193,8 @@ void OverloadLimiter::detect_excess_loss(const Run& sample, const AccessMeasurem
   }
   if (excess_loss_ <= kMinThreshold + kThresholdPerLoss * expected_loss) return;
 
-  if (queue.has_recent_queue(measurement.now)) {
+  // A queue that other calls keep full does not grow. Only an earlier overflow tells it from a longer path.
+  if (queue.has_recent_queue(measurement.now) || (measurement.span && has_overflowed(measurement.now))) {
     start_round(test_.emplace(Test{Signal::kLossBehindQueue, kMaxLaterRoundCount}), measurement, kFirstRoundGain);
   } else if (limits_only_repair(demand) && random_loss_fraction_ > kMinKnownRandomLoss) {
     // Loss that was random is probably still so, and a test would remove the redundancy that it needs.

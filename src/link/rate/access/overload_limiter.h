@@ -103,6 +103,10 @@ class OverloadLimiter {
   Instant pulse_loss_time_ = kDistantPast;
   // When a long queue last stood that a test had not shortened.
   Instant unresponsive_queue_time_ = kDistantPast;
+  // When the standing delay last exceeded that of a drained queue.
+  Instant standing_queue_time_ = kDistantPast;
+  // When a queue with other traffic last stood.
+  Instant shared_queue_time_ = kDistantPast;
   PacketLimitDetector packet_limit_;
   // When it last reported a rate.
   Instant packet_limit_time_ = kDistantPast;
