@@ -30,7 +30,7 @@ caller's clock has moved, or if no link spans a suspension. For 2 s after a send
 a healthy primary: 11 of 60 simulated seeds of one searched scenario fell under 98%, against 0 before. A standby's move now counts only if it becomes the primary
 before the old primary has had another exchange: 0 of 60.
 
-A model-run test of the first fix found two more regressions on real processes.
+A model-run test of the first fix had no late packet in 26 standstills and miscounted suspensions, and found two more regressions on real processes. Its scripts for both now pass.
 
 | Regression | Cause | Change | Test |
 |---|---|---|---|

@@ -20,3 +20,5 @@ from before the standstill covered it. The receiver's retained bound had the sam
 
 **What remains.** The packets that a new call holds until its first exchange are translated by it, since every call would otherwise lose its first audio. A standstill in
 that time is not seen. A sender of 0.3.0 keeps the bug, because its false translation is all that the receiver gets.
+
+No independent test has tried this fix yet.

@@ -13,3 +13,5 @@ SDKs of 0.3.0 understand too. If the dispute dates from the boot, `AccessClock` 
 **Test.** `CallerClockMoveTest.RelayWithADisputedClockGivesACallerNoCredit` fails without the first part. The original case has no late packet.
 
 **Cost.** `read_utc_us` saves nothing on a relay that is `unconfirmed`, nor in the first second after its boot.
+
+No independent test has tried this fix yet.

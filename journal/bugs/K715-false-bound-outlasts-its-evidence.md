@@ -47,3 +47,5 @@ Each of these gave false bounds in `StandstillsOfRelaysGiveNoFalseBound`, which 
 37 of 20,000 new cases still have a false bound. Many are calls that start as the allowance of 3.5 s ends, or follow a route change or another standstill. They were not traced.
 
 Widening all trunks of a relay by the standstill that one had proven was tried and made it worse, with 80 false bounds in 2,400 cases against 29.
+
+No independent test has tried this fix yet.

@@ -31,7 +31,9 @@ Neither is kept, so their cost on world_mobile and the scorecard was not measure
 
 ## Open: a second fault cancels the first
 
-`FalseKernelsRarelyGiveAFalseBound` plays four random faults, of which about a fifth are false steps or reboots. Just under 1% of its cases have a false bound, of up to half of a trunk's asymmetry. In those that were traced, a standstill, a step or a route change of
+`FalseKernelsRarelyGiveAFalseBound` plays four random faults, of which about a fifth are false steps or reboots. 40 of 4,000 new cases have a false bound, of up to half of a trunk's asymmetry. In those that were traced, a standstill, a step or a route change of
 about the error's size looks like its correction, or a report is too wide to show a step. They are not all shown to be undecidable.
 
 Tried: each trunk also covers the last report that nothing had contradicted. That gave 18 false bounds in 2,400 cases in place of 22, and protects only until drift has widened that report, so it was not kept.
+
+No independent test has tried this fix yet.

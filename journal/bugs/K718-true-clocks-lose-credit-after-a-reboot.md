@@ -9,7 +9,7 @@
 | Siblings | Each announced the other's dispute as its own | A probe says that a dispute is inherited, and it is not passed on | `SiblingsDoNotSustainEachOthersDispute` |
 | A route that shortens in one direction, which the property test found | With probes closer than the round trip, no exchange confirmed the shorter one | The first short exchange stays the reference | `OffsetBoundsTest` |
 
-In `TrueClocksGiveNoFalseBoundAndEndWithCredit`, 137 of 400 cases had a raised cost before. Now only route changes that keep the round trip end without credit, in about 2% of the cases.
+In `TrueClocksGiveNoFalseBoundAndEndWithCredit`, 4,000 new cases have no false bound, and 51 end without credit. 50 of those have two routes with about the same round trip; the other, seed 300302, was not traced.
 
 **Cost.** One new field in a probe. A relay of 0.3.0 ignores it, so the loop can persist until both siblings are upgraded.
 
@@ -20,3 +20,5 @@ So that case stays an expected failure, which now exempts only the cost.
 A first version of the first fix accepted any report once the route had changed. The property test showed a wide report that narrowed to a false time.
 
 **What remains.** That case, and a route change that keeps the round trip and moves delay to the other direction. It has the timestamps of a standstill, so the trunk covers both for an hour.
+
+No independent test has tried this fix yet.

@@ -9,3 +9,5 @@
 **Test.** `JitterIsNotTakenForAStandstill`, with 400 relays. With 2,000, none is named. A first version used the second nearest of four samples, and named 9 of 200.
 
 **Cost.** On such a trunk, a standstill of under about 100 ms does not widen the credit. A sibling's trunk still shows it.
+
+No independent test has tried this fix yet.

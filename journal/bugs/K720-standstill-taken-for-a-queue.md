@@ -12,3 +12,5 @@
 refilled for one, and `TrunkBypassTest` failed.
 
 **Cost.** A queue that moves from the reverse direction to the forward one within a second is underestimated until it drains.
+
+No independent test has tried this fix yet.
