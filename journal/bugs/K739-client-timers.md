@@ -11,3 +11,5 @@ period, and got nothing for 15 s of it. The short times now apply to a client th
 60 s, so one lost keepalive costs it no packet. Test: `TurnIdleClientTest`.
 
 **Cost.** An outage of a client with only a data channel and without consent checks is reported after 30 s in place of 6.5 s. Nothing tells it from idleness any sooner.
+
+A model-run test of the fix held an aiortc call for 9 minutes, and did not try an idle libnice client.

@@ -27,3 +27,5 @@ On real processes the rolling restart had gaps of 92 to 123 ms in four calls, an
 `RestartedPrimaryLeavesTheClientWithItsStandbyAndRecordsNoSession`, and `WebRtcBundle.IceRestartMovesTheEndpointOnceThePeerHasAcceptedItsCheck`.
 
 **Cost.** After a restart or takeover, Chromium's selected pair is silent for about 3 s while media arrives on the next one. A failure in that time is not covered by the standby within 1 s.
+
+That test also found that answers after 4 s, offers after 10 s, two restarts 1 s apart and `balanced` bundling held, each with a crash after it.

@@ -12,3 +12,5 @@ So there is no event if a relay and all its neighbours fail together, and there 
 
 Tests: `TurnCallerMonitorTest` and `TurnFailoverTest.OnlyTheServingRelayListsTheClient`. The cost is three new fields of `ActiveCall`, one entry in a load report every 4 s for each TURN client, and a table entry on each control node.
 Both relays and control nodes need the new release.
+
+A model-run test of the fix got the event with a standby of 0.3.0 too, and found it cleared falsely in [K859](K859-local-turn-deadlock.md).

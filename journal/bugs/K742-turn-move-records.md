@@ -15,3 +15,5 @@ On real processes the drain now has no event and a complete record. The pause ha
 Tests: `TurnFailoverTest.DrainIsRecordedAsAMoveAndDegradesNobody` and `PausedPrimaryReportsOnlyTheOutageBeforeTheTakeover`.
 
 A first version dated the successor's start by any notice. One that had waited in the socket made the whole pause an outage. A peer with the SDK of 0.3.0 still reports 2 s of `receive_loss` after a drain.
+
+A model-run test of the fix found drains true, and tried no pause. A rerun of the case then failed once: a check of the client had reached the resumed relay before the sibling's notice, so only data now ends the wait.

@@ -10,3 +10,5 @@ Two related faults were found by reading, and shown in simulation. A release sta
 And a release with a nonce that had just become stale got 438, so the hang-up counted as `lost` (`TurnRequestTest.ReleaseIsAcceptedWithANonceThatHasJustBecomeStale`).
 
 **Cost.** A hang-up before the first payload reaches the peer 500 ms later. libnice may still keep an allocation over TCP although UDP works.
+
+A model-run test of the fix reconnected webrtcbin with both relays after their restarts, and tried nothing more.

@@ -7,3 +7,5 @@ It now chooses the lowest: TLS before TCP, and the standby before the primary. T
 eight over TCP 241 to 482 ms. Test: `TurnFailoverTest.OnlyThePairWithThePeersLowestCandidateIsAnswered`.
 
 A TURN peer that has no candidate of as low a priority, such as one with only UDP, still leaves the client to libwebrtc's timeout.
+
+No independent test of this fix has been made.

@@ -7,3 +7,5 @@ and a TURN client has no such layer.
 IPv6 socket, and nothing for browsers, which stay below that size. Test: `SendBatch.OnlyDatagramsWithADeadlineAreFragmented`.
 
 Payloads that are empty or above 1,468 bytes are still dropped, as the documents say. No WebRTC stack that was tested sends them.
+
+No independent test of this fix has been made.

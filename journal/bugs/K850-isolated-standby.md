@@ -6,3 +6,5 @@ The standby could not tell the failure of its sibling from its own isolation. It
 reaches a relay of the peer, and has done so for 3 s. If the peer shares the sibling there is no such evidence, so it takes over as before. An instance whose offer the client does not answer reports no degradation, and ends as `moved` after 3 s.
 
 Test: `TurnFailoverTest.IsolatedStandbyDoesNotTakeOver`. If the relays of both participants fail at once and are different ones, the takeover starts 500 ms later than before.
+
+No independent test of this fix has been made.

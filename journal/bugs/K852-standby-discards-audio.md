@@ -4,3 +4,5 @@ A model-run test paused a Firefox client's primary for 1 s. The peer's audio ret
 
 The peer's packets had failed over to the standby, which took over although only libwebrtc follows an offer. It stopped passing packets on, until a notice of the primary made it step back.
 The standby of any other ICE client now keeps passing them on, and serves only after a check of the client. Test: `TurnUnsteeredClientTest.StandbyKeepsForwardingDuringAStall`.
+
+No independent test of this fix has been made.

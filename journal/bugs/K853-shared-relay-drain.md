@@ -12,3 +12,5 @@ A run through rolling restarts then showed three more faults. The old instances 
 sends no reports and counts no further loss. It could report a degradation after its successor's status, so it reports none. And the client's checks of its old pairs kept it until the drain's timeout.
 
 On real processes the six calls then had gaps of at most 100 ms and lost no packet. Test: `TurnSharedRelayTest`.
+
+A model-run test of the fix found drains of four local calls free of gaps above 0.2 s, and found [K859](K859-local-turn-deadlock.md).

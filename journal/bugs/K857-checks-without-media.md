@@ -5,3 +5,5 @@ missing audio for a mute.
 
 A client without libwebrtc now keeps `no_relay` at the standby until it sends data there or restarts ICE. Refusing its checks was rejected, because a client that does change pairs needs the responses.
 Test: `TurnUnsteeredClientTest.OnlyAnIceRestartOrDataEndsTheDegradationAfterACrash`.
+
+No independent test of this fix has been made.

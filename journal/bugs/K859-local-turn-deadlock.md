@@ -12,3 +12,5 @@ Both new instances were at one relay, and each knew the peer at the other. That 
 On real processes, a restart without a pause now gave gaps of 103 to 400 ms in four calls. Tests: `TurnSharedRelayTest.ClientsFindEachOtherAfterARestartWithoutAPause` and `ClientWhosePeerDoesNotFollowIsDegraded`.
 
 The same runs showed that a drained relay often waited for its timeout, because it took the standbys' notices for media. Test: `TurnFailoverTest.NoticesOfTheStandbyDoNotProlongADrain`.
+
+No independent test of this fix has been made.

@@ -306,8 +306,8 @@ void TurnSession::update_presence() {
   const bool is_ringing = state_ == State::kServing && worker_.now >= ringing_time_;
   // The peer seals its media for the instance whose reports it gets. Other ICE clients would not follow.
   const bool invites_peer = state_ == State::kTakingOver && (pairs_.is_steered() || !pairs_.has_ice());
-  // The notices of a sibling that has taken over during a stall can follow the client's last payloads by seconds.
-  const bool may_have_moved = payload_time_ < resume_time_ && worker_.now - resume_time_ < kClientSilenceTime;
+  // The notices of a sibling that has taken over during a stall can follow the client's checks of this relay.
+  const bool may_have_moved = data_time_ < resume_time_ && worker_.now - resume_time_ < kClientSilenceTime;
   // If the peer moves too, its old instance would return to this one, and both clients would keep their old pairs.
   const bool is_handed_over = has_successor() && worker_.should_move_callers();
   caller_->set_presence({.is_primary = is_in_use || is_ringing || invites_peer,

@@ -384,7 +384,9 @@ TEST_F(TurnFailoverTest, PausedPrimaryReportsOnlyTheOutageBeforeTheTakeover) {
   mesh_.pause_relay(1, 5s);
   send_media(mesh_, {&peer_}, 400ms);
   expect_takeover();
-  send_media(mesh_, {&standby_, &peer_}, 15s);
+  send_media(mesh_, {&standby_, &peer_}, 4540ms);
+  primary_.send_channel_data(make_check("peer:own", 9));
+  send_media(mesh_, {&standby_, &peer_}, 10s);
   const LoadReport report = mesh_.get_relay(1).build_load_report();
   EXPECT_TRUE(report.status_changes.empty());
   const CallQuality& record = report.ended_calls.at(0);
