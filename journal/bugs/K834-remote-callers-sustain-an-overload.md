@@ -1,4 +1,4 @@
-# K834: callers on remote relays keep their shared link overloaded (open)
+# K834: callers on remote relays keep their shared link overloaded (partly fixed)
 
 Found by a model-run test of the core under faults.
 
@@ -21,8 +21,22 @@ So the choice of paths, which was the first suspect, does not sustain it.
 
 ## Fix
 
-None was tried. An access link would have to notice that its redundancy does not lower its loss, and stop it.
+A log of the limiters showed two causes. A link without video tolerated about 24% of loss without a test, since repair covers that. And a link that had found a limit raised it while the queue still stood.
+Now loss behind a queue with other traffic is always tested, and the limit of a link without video holds until 2 s after that queue.
+
+| Simulated, 6 to 12 seeds | Audio from 5 s after the dip, % |
+|---|---|
+| cb43185 | 58 |
+| Before | 78 |
+| More test rounds while the queue stands | 78 |
+| No redundancy for 0.5 s after loss behind a queue; for 2 s, and no pulses | 66; 92 |
+| Only the held limit | 81 |
+| Only the test | 88 |
+| **Both** | 98.7; the worst seed has 97.4 |
+
+Some loss remains, which was not traced. The scorecard's `thin_access`, `mobile_failover` and `competing_flows` were unchanged on 24 cases each. A voice call that has found a limit beside TCP
+keeps it for as long as TCP's queue stands.
 
 ## Test
 
-`SharedRemoteLink.OverloadEndsWithItsTrigger`, an expected failure.
+`SharedRemoteLink.OverloadEndsWithItsTrigger`, which requires 95% of all audio. That each flow has 98% is an expected failure.

@@ -59,6 +59,10 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple("tests/independent/reproductions/call_burst_overloads_relay_cpu.toml", 12, 3),
         std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml", 11, 3),
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
+        std::tuple("tests/independent/reproductions/trunk_beside_tcp.toml", 7, 5),
+        std::tuple(
+            "tests/simulated_system/failover_scenarios/unconfirmed_copies_end_early_behind_a_shedding_trunk.toml", 2,
+            8),
         std::tuple(
             "tests/simulated_system/failover_scenarios/move_from_a_lossy_path_to_a_narrow_one_loses_no_audio.toml", 19,
             150)),

@@ -1,0 +1,51 @@
+// Bursts of loss that do not depend on the rate are taken for a limit, which costs video.
+#include <gtest/gtest.h>
+
+#include "lab/scenario/scenario_parser.h"
+#include "lab/simulator/simulation.h"
+#include "support/expected_failure.h"
+
+namespace wovenline {
+namespace {
+
+// The mean of the report's field at pointer, over the seeds from 1 to seed_count.
+double measure_mean(std::string_view text, const std::string& pointer, uint64_t seed_count) {
+  double sum = 0;
+  for (uint64_t seed = 1; seed <= seed_count; ++seed)
+    sum += Simulation(parse_scenario(text, "test.toml", seed), 1).finish_run().flatten().at(pointer).get<double>();
+  return sum / static_cast<double>(seed_count);
+}
+
+TEST(LossBursts, DoNotLimitTheVideoOfAnAccessLink) {
+  constexpr std::string_view kScenario = R"(duration_s = 25
+regions = [{ name = "a" }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 20 }]
+calls = [{ count = 2, name = "main", from = "a", to = "b", video_kbit_s = [300], access = { delay_ms = 15, loss_percent = 15, burst_ms = 40 } }]
+)";
+  const double on_time_percent = measure_mean(kScenario, "/video0/on_time_percent", 8);
+  EXPECT_GE(on_time_percent, 65);
+  report_expected_failure(on_time_percent < 90,
+                          "bursts of access loss leave " + std::to_string(on_time_percent) + "% of video0");
+}
+
+TEST(LossBursts, DoNotLimitTheVideoOfARelayAfterTheyEnd) {
+  constexpr std::string_view kScenario = R"(duration_s = 40
+regions = [{ name = "a", relays = 1 }, { name = "b", relays = 1 }]
+links = [{ between = ["a", "b"], delay_ms = 20 }]
+calls = [{ name = "main", count = 6, from = "a", to = "b", video_kbit_s = [300, 500] }]
+events = [
+  { at_s = 2, until_s = 5, action = "set_access", group = "main", loss_percent = 12 },
+  { at_s = 2, until_s = 5, action = "set_link", between = ["a", "b"], loss_percent = 12 },
+  { at_s = 14, until_s = 17, action = "set_access", group = "main", loss_percent = 12 },
+  { at_s = 14, until_s = 17, action = "set_link", between = ["a", "b"], loss_percent = 12 },
+]
+windows = [{ name = "after", from_s = 25, until_s = 38 }]
+)";
+  const double on_time_percent = measure_mean(kScenario, "/windows/after/video1/on_time_percent", 4);
+  EXPECT_GE(on_time_percent, 70);
+  report_expected_failure(on_time_percent < 99, "two bursts of loss on all links of a relay leave " +
+                                                    std::to_string(on_time_percent) + "% of video1 afterwards");
+}
+
+}  // namespace
+}  // namespace wovenline
