@@ -35,7 +35,7 @@ class MirrorLink final : public CallerLink {
     Packet returned = packet;
     returned.header.alternates = {hub_id_};
     returned.header.is_duplicate = returned.header.has_duplicate = false;
-    forwarder_.route_from_caller(returned, false, kNoRelay);
+    forwarder_.route_from_caller(returned, false, kNoRelay, kDeliveryDeadline);
     return true;
   }
 
