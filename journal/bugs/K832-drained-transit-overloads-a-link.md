@@ -20,4 +20,4 @@ A drain by policy is only a cost, so flows leave by the usual trials, and excess
 
 ## Cost
 
-Transit leaves over some seconds and not at once. If such a relay is then stopped, what transit remains moves only at its exit.
+Transit leaves over some seconds and not at once. See [K837](K837-stop-after-a-policy-drain.md) for a later stop of such a relay.

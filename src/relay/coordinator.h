@@ -102,7 +102,8 @@ class Coordinator final : private RouterOutput, private RegionPairOutput {
   Instant stall_check_timeout_ = kDistantPast;
   Instant media_time_ = kDistantPast;
   bool has_new_views_ = false;
-  bool is_draining_ = false;
+  // Whether the relay drains, and whether it does so before its exit.
+  std::pair<bool, bool> drain_state_;
 };
 
 }  // namespace wovenline

@@ -70,6 +70,8 @@ struct AdvertHeader {
   uint16_t incarnation = 0;
   Version version = kNoVersion;
   bool draining = false;
+  // With draining: the relay will exit, whatever the policy says of it.
+  bool is_stopping = false;
   std::optional<Plane> claimed_plane;
   // A worker has almost no CPU to spare.
   bool is_saturated = false;

@@ -93,8 +93,9 @@ void Advertiser::review_link(Instant now, RelayId neighbour, const LinkQuantizer
 
 void Advertiser::refund_token() { bucket_full_time_ -= kTokenInterval; }
 
-void Advertiser::set_draining(Instant now, bool is_draining) {
+void Advertiser::set_draining(Instant now, bool is_draining, bool is_stopping) {
   header_.draining = is_draining;
+  header_.is_stopping = is_stopping;
   record_change(now, Urgency::kUrgent);
 }
 

@@ -25,7 +25,7 @@ class Advertiser {
   Urgency record_measurement(Instant now, const LinkMeasurement& measurement, bool is_trial = false);
   // For a relay that was cut off, whose last updates reached few others.
   void refund_token();
-  void set_draining(Instant now, bool is_draining);
+  void set_draining(Instant now, bool is_draining, bool is_stopping);
   void set_cpu_load(Instant now, double load, bool is_saturated);
   void set_clock_precise(Instant now, bool is_precise);
   void claim_plane(Instant now, Plane plane);

@@ -89,8 +89,8 @@ void Router::set_policy(Instant now, std::shared_ptr<const TrafficPolicy> policy
   invalidate_topology(now, Urgency::kUrgent);
 }
 
-void Router::set_draining(Instant now, bool is_draining) {
-  advertiser_.set_draining(now, is_draining);
+void Router::set_draining(Instant now, bool is_draining, bool is_stopping) {
+  advertiser_.set_draining(now, is_draining, is_stopping);
   invalidate_topology(now, Urgency::kUrgent);
 }
 

@@ -36,7 +36,7 @@ class Router {
   // Media for destination has no working path, so other relay pairs are worth probing.
   void request_path(Instant now, RelayId destination);
   // Tells the mesh to move transit traffic and callers away from this relay.
-  void set_draining(Instant now, bool is_draining);
+  void set_draining(Instant now, bool is_draining, bool is_stopping = false);
   void set_policy(Instant now, std::shared_ptr<const TrafficPolicy> policy);
   // Called on a change. Other relays prefer routes that do not transit a saturated one.
   void set_cpu_load(Instant now, double load, bool is_saturated) { advertiser_.set_cpu_load(now, load, is_saturated); }

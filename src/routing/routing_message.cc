@@ -47,7 +47,7 @@ struct AdvertRecord {
     return std::tuple(field<1>(header.origin), field<2>(header.incarnation), field<3>(header.version),
                       field<4>(base_distance), field<5>(kind), field<6>(contact), field<7>(links),
                       field<8>(header.claimed_plane), field<9>(header.draining), field<10>(header.is_saturated),
-                      field<11>(header.cpu_level), field<12>(header.lacks_precise_clock),
+                      field<11>(header.cpu_level), field<12>(header.lacks_precise_clock), field<13>(header.is_stopping),
                       UnknownFields{header.unknown_fields});
   }
 };

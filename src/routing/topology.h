@@ -55,7 +55,8 @@ class Topology {
   const PolicyCosts& get_policy_costs() const { return policy_costs_; }
   // Such a relay keeps running, unlike one that drains before its exit.
   bool is_drained_by_policy(const Advert& advert) const {
-    return advert.header.draining && advert.contact && policy_ && policy_->drains_relay(*advert.contact);
+    return advert.header.draining && !advert.header.is_stopping && advert.contact && policy_ &&
+           policy_->drains_relay(*advert.contact);
   }
   bool has_policy_rules() const { return policy_ && !policy_->rules.empty(); }
   // The same mesh without the policy's costs, and without the drains that only the policy causes.

@@ -253,5 +253,61 @@ TEST_F(PolicyDeadlineTest, CallersOfADrainedRegionDoNotOverloadItsLinks) {
   }
 }
 
+TEST_F(PolicyDeadlineTest, TransitLeavesADrainedRelayWhenItStops) {
+  set_delays({190ms, 30ms, 30ms});
+  const auto& sender = add_caller(5, 0, {1}, {2}, 40ms);
+  const auto& receiver = add_caller(5, 1, {2}, {1}, 40ms);
+  mesh_.run_for(20s);
+  apply_rules({drain_target({PolicyScope::kRegion, "c"})});
+  mesh_.run_for(5s);
+  ASSERT_THAT(list_routes(), ElementsAre(Route{1, 3, 2}));
+  mesh_.get_relay(3).begin_drain();
+  EXPECT_EQ(mesh_.measure_delivery(sender, receiver, 3s)[0], 1);
+  EXPECT_THAT(list_routes(), ElementsAre(Route{1, 2}));
+}
+
+// Relays 1 and 2 are in region a, and relay 3 is 130 ms away.
+class DrainedSiblingTest : public testing::Test {
+ protected:
+  DrainedSiblingTest() {
+    mesh_.filter = [this](MemoryMesh::Datagram& datagram) {
+      const bool is_far = datagram.source == mesh_.get_address(3) || datagram.destination == mesh_.get_address(3);
+      datagram.arrival_time += is_far ? 140ms : 15ms;
+      return true;
+    };
+    mesh_.run_for(5s);
+  }
+
+  MemoryMesh::Caller& add_caller(ParticipantIndex participant) {
+    Ticket ticket = mesh_.issue_ticket(5, participant, {1, 2, 3}, {1, 2, 3});
+    ticket.region = "a";
+    return mesh_.add_caller(ticket);
+  }
+
+  void apply_drain(const PolicyTarget& target) {
+    mesh_.run_for(3s);
+    for (RelayId id = 1; id <= 3; ++id)
+      mesh_.get_relay(id).apply_control_update({.policy = TrafficPolicy{{drain_target(target)}}});
+    mesh_.run_for(10s);
+  }
+
+  MemoryMesh mesh_{{{.self = {.region = "a"}}, {.self = {.region = "a"}}, {.self = {.region = "b"}}}};
+};
+
+TEST_F(DrainedSiblingTest, StopInADrainedRegionMovesTheCallToTheSibling) {
+  const auto& first = add_caller(0);
+  const auto& second = add_caller(1);
+  apply_drain({PolicyScope::kRegion, "a"});
+  mesh_.get_relay(1).begin_drain();
+  EXPECT_EQ(mesh_.measure_delivery(first, second, 10s)[0], 1);
+  EXPECT_EQ(mesh_.get_relay(2).get_status().primary_caller_count, 2);
+}
+
+TEST_F(DrainedSiblingTest, CallerWithoutAPeerLeavesADrainedRelay) {
+  const auto& caller = add_caller(0);
+  apply_drain({PolicyScope::kRelay, "relay-1"});
+  EXPECT_EQ(caller.client->get_statistics().primary_relay, 2);
+}
+
 }  // namespace
 }  // namespace wovenline

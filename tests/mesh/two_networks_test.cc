@@ -158,5 +158,23 @@ TEST(AddedNetworkTest, IsDialledAtOnceAfterASearchHasFilledTheSetOfPaths) {
   }
 }
 
+// The first network reaches only relay 1, which loses its trunks, and the metered one only the others.
+TEST(AddedNetworkTest, IsSearchedWhenTheSelectedRelayHasNoRoute) {
+  MemoryMesh mesh{std::vector<RelayConfig>(3)};
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
+  caller.client->set_network(1, {.is_metered = true});
+  mesh.run_for(5s);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    const auto is_isolated = [&](const SocketAddress& address) {
+      return address == caller.address || address == mesh.get_address(1);
+    };
+    return is_isolated(datagram.source) == is_isolated(datagram.destination);
+  };
+  mesh.run_for(2s);
+  EXPECT_EQ(mesh.measure_delivery(caller, peer, 3s)[0], 1);
+  EXPECT_EQ(mesh.measure_delivery(peer, caller, 3s)[0], 1);
+}
+
 }  // namespace
 }  // namespace wovenline

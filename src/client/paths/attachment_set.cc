@@ -146,9 +146,9 @@ PathRole AttachmentSet::choose_idle_role(const RelayConnection& connection) cons
       selected.is_valid() || (!selected.has_link() && selected_->get_outage_duration() < kDialTimeout);
   // The relay then sheds what this link would carry across the trunk's bottleneck.
   if (is_selected_up && crosses_bottleneck(path)) return PathRole::kBackground;
-  // While the selected network works, another would reach the same relays, and so end no silence and no drain.
+  // While the selected network works, and its relay has a route, another would end no silence and no drain.
   if (path.cost.is_metered && !selected.cost.is_metered && is_selected_up &&
-      selected_->get_network().close_time == kNever)
+      !dialler_.get_demand().searches_all_networks && selected_->get_network().close_time == kNever)
     return PathRole::kDormant;
   const bool is_recovering = dialler_.get_demand().is_recovering && !path.cost.is_metered;
   if (is_searching() || is_recovering || !is_selected_up || selected.cost.is_closing) return PathRole::kStandby;

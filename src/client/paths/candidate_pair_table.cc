@@ -270,8 +270,8 @@ PairList CandidatePairTable::poll_probes(Instant now) {
     if (conditions_.scope == RecoveryScope::kReduced && !probes.empty()) break;
     const bool has_probe = std::ranges::count(probes, candidate.path->id, &CandidatePair::path_id) > 0;
     // Routes belong to the relay, so the unmetered network tests them as well.
-    const bool wakes_radio =
-        candidate.path->cost.is_metered && !selected_.path->cost.is_metered && selected_.path->is_valid();
+    const bool wakes_radio = candidate.path->cost.is_metered && !selected_.path->cost.is_metered &&
+                             selected_.path->is_valid() && selected_.path->has_route && !conditions_.is_route_suspect;
     if (!has_probe && !wakes_radio && !candidate.path->is_overloaded && !candidate.path->is_behind_full_link())
       poll_probe(candidate.get_pair());
   }

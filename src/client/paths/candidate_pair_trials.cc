@@ -79,6 +79,8 @@ void CandidatePairTable::run_trials() {
 // A call that works has time to prefer the trunks to the peer's link between the regions.
 std::pair<PathCost, size_t> CandidatePairTable::get_trial_cost(const Candidate& candidate) const {
   auto cost = get_cost(candidate);
+  // A relay that keeps running is a successor like any other. The call then leaves it by a full trial.
+  if (selected_.path->must_be_left()) cost.first.is_closing = candidate.path->must_be_left();
   if (has_remote_egress(candidate))
     cost.first.is_outside_home = cost.first.is_unassigned = cost.first.is_unlisted = true;
   return cost;
@@ -138,7 +140,7 @@ bool CandidatePairTable::may_succeed_closing_path(const Candidate& candidate) co
     return false;
   if (!evades_shedding(candidate) || evades_shedding(selected_)) return true;
   const bool has_near_relay = std::ranges::any_of(paths_, [](const AccessPath* path) {
-    return path->is_valid() && path->has_route && !path->is_remote && !path->cost.is_closing;
+    return path->is_valid() && path->has_route && !path->is_remote && !path->must_be_left();
   });
   return now_ - closing_start_time_ >= kNearRelayWaitTime * (has_near_relay ? 2 : 1);
 }
@@ -149,7 +151,7 @@ std::optional<CandidatePairTable::Motive> CandidatePairTable::find_motive(const 
   if (should_return_to_drained_relay(candidate)) return Motive::kLink;
   // A call that stays at a drained relay still follows its peer's preference of an egress.
   const bool keeps_drained_path = path == &current && current.is_drain_optional;
-  if ((path->cost.is_closing && !keeps_drained_path) ||
+  if ((current.must_be_left() ? path->must_be_left() : path->cost.is_closing && !keeps_drained_path) ||
       (route->egress != plan_.selected.egress && route->egress != egresses_.front() && !is_likely_valid(candidate)) ||
       (route != selected_.route && now_ < route->validator.get_retry_time()))
     return std::nullopt;
@@ -219,8 +221,9 @@ void CandidatePairTable::continue_trial() {
   if (motive == Motive::kCost && get_trial_cost(*candidate) >= get_trial_cost(selected_)) return trial_.reset();
   // Without receipts, a link that closes or is impaired is left on the evidence of the links alone. A new
   // selection has had no time for its first receipt.
-  const bool trusts_links =
-      motive == Motive::kLink || (current.must_be_left() && now_ - selection_time_ >= kObservationTime);
+  const bool trusts_links = motive == Motive::kLink ||
+                            ((current.must_be_left() || (current.cost.is_closing && path.region == current.region)) &&
+                             now_ - selection_time_ >= kObservationTime);
   // A trunk that has room for original audio alone passes no probe, and a relay of the same region shares that trunk.
   const bool trusts_sibling =
       current.cost.is_closing && conditions_.is_mesh_congested && path.region == current.region && path.has_route &&

@@ -100,7 +100,7 @@ void PathDialler::add_connections(const DialDemand& demand, std::list<LocalNetwo
     if (network.close_time != kNever) continue;
     if (selected != nullptr) require_relay(*find_relay(selected->relay), network);
     // Another network needs only its path to the selected relay, unless that does not end an outage.
-    if (selected == nullptr || selected->carrier.network_id == network.id ||
+    if (selected == nullptr || selected->carrier.network_id == network.id || demand.searches_all_networks ||
         demand.selected->get_outage_duration() >= kDialTimeout)
       add_standbys(network);
   }

@@ -19,7 +19,9 @@ struct DialDemand {
   AttachmentList peer_relays;
   // So is one relay in each known region.
   bool is_searching = false;
-  // So are the other carriers, and another port, to the selected relay.
+  // The selected relay does not reach the peer's, so the search also takes the other networks, which may reach others.
+  bool searches_all_networks = false;
+  // Also dialled: the other carriers, and another port, to the selected relay.
   bool needs_alternatives = false;
   bool needs_port = false;
   // Relays that are likely to end an interruption have no backoff.

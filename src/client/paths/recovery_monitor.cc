@@ -210,6 +210,9 @@ DialDemand RecoveryMonitor::get_dial_demand() const {
                     .is_recovering = scope_ != RecoveryScope::kNone && peer_.has_received_from_peer(),
                     .expects_stalls = context_.now - stall_time_ < kStallMemory,
                     .is_route_narrow = context_.now - narrow_route_time_ < kShedMemory};
+  const RelayConnection* primary = attachments_.get_primary();
+  demand.searches_all_networks = demand.is_searching && primary != nullptr &&
+                                 (!primary->get_path().has_route || get_conditions().is_route_suspect);
   if (!demand.is_searching) demand.peer_relays.truncate(get_conditions().is_route_narrow ? 1 : 0);
   return demand;
 }
