@@ -33,3 +33,7 @@ replacement, so a call that has learnt of 20 relays gets new ones only in place 
 ## What failed
 
 Rejected from reading: clearing the old SDK's stale rows by sending their contacts without addresses. It would spend its dial tokens on those rows at every maintenance.
+
+## Independent test
+
+It held through two rolling replacements by SIGTERM and SIGKILL, with TLS, loss and muting, with gaps of up to 350 ms. A hang-up during an outage still failed to reach the new relays, which is a fault of the SDK's close.

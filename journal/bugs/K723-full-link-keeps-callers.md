@@ -45,3 +45,7 @@ a gap of 1.0 to 1.4 s on 2 of 6 seeds, and callers do not return while their pro
 - The higher cost of a remote egress in the recovery too made a region's crash take over 1 s on 3 of 16 seeds.
 - Probes that also crossed a stalled lane added to the onset of a TCP queue, and failed `trunk_beside_tcp`. Such a lane, which holds back all video, now refuses them. That restores its own seed; of 16 seeds, 6 fail, against 5 before any of this.
 - With the flow's own rank for probes, callers return on a nearly full link, but drains there had gaps of up to 2.6 s.
+
+## Independent test
+
+A crash behind trunks of 1.0 and 1.3 Mbit/s gave gaps of up to 635 ms, against 3 s once before.

@@ -21,3 +21,7 @@ A dial evicts a path that is down from a full set: one of a network with more th
 ## Cost
 
 Each network may dial 4 new relays a second, which before was their sum.
+
+## Independent test
+
+No tester has tried this fix.

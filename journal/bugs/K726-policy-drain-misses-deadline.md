@@ -25,3 +25,7 @@ Routing assumed 290 ms for the mesh whatever the callers' links, and the policy'
 
 `ServiceState` has a new field, and a relay with such flows probes two sets of paths. A move by policy takes 1 to 10 s longer. The SDK of 0.3.0 ignores the field, so
 only the routes are fixed for it, and relays of 0.3.0 do not send the field. The detours around a failed hop still obey the policy for the few hundred milliseconds until the ingress has moved its flows.
+
+## Independent test
+
+It held for regions 70 to 170 ms away and for muted, TLS and lossy callers, and found [K837](K837-stop-after-a-policy-drain.md).

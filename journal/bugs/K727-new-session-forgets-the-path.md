@@ -23,3 +23,7 @@ that only its worker has is not moved.
 ## Cost
 
 A lock and a copy of about 600 bytes with each measurement of a lane. A neighbour of 0.3.0 still forgets its own direction.
+
+## Independent test
+
+Audio was whole through key rotations with MTUs of 900 and 1,100, also in a mixed mesh. It did not check video, ECMP or moves.

@@ -21,3 +21,7 @@ The balancer measures what a move did to the difference between its two workers,
 ## Cost
 
 A lane that has moved often follows a change of load up to 5 min later.
+
+## Independent test
+
+No tester has tried this fix.

@@ -21,3 +21,7 @@ A metered path stays dormant while the selected unmetered network works and is n
 ## Cost
 
 None is known.
+
+## Independent test
+
+Nine kinds of bad Wi-Fi beside a metered network had no gap over 330 ms. It found the older [K838](K838-second-network-is-not-searched.md).

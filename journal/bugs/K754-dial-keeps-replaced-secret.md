@@ -21,3 +21,7 @@ It does so after every change of the keys.
 ## Cost
 
 None.
+
+## Independent test
+
+It held with 4 workers.

@@ -21,3 +21,7 @@ It is skipped before the token is taken.
 ## Cost
 
 None.
+
+## Independent test
+
+No tester has tried this fix.

@@ -21,3 +21,7 @@ A list has at least 3 relays with the family of the caller's link, and the SDK d
 ## Cost
 
 None where all relays have the same families.
+
+## Independent test
+
+No tester has tried this fix.

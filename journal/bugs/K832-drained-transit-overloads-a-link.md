@@ -21,3 +21,7 @@ A drain by policy is only a cost, so flows leave by the usual trials, and excess
 ## Cost
 
 Transit leaves over some seconds and not at once. See [K837](K837-stop-after-a-policy-drain.md) for a later stop of such a relay.
+
+## Independent test
+
+It found the regression [K837](K837-stop-after-a-policy-drain.md). With 40 ms more on the other route, transit left within 3 s without loss.

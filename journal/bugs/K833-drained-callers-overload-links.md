@@ -27,3 +27,7 @@ Capacity is found by trying, so each attempt that overloads the link costs the c
 ## What failed
 
 On real processes, the worst flow from 15 to 30 s had 93% with K726 alone, 63 and 89% with the random wait but no return, and 96 to 97% with the return and a backoff factor of 4.
+
+## Independent test
+
+No tester has tried this fix.

@@ -21,3 +21,7 @@ Each slot keeps the least time that its flows have left at the ingress. A move f
 ## Cost
 
 One caller with a long link keeps the other flows of its slot from such a detour. The ingress computes the time left once more for each audio packet.
+
+## Independent test
+
+No tester has tried this fix.

@@ -21,3 +21,7 @@ While a relay of its own region is being dialled, a draining caller waits up to 
 ## Cost
 
 With a `drain_timeout_ms` under 5 s and only dead relays in its region, such a caller fails over at the exit and not before.
+
+## Independent test
+
+No tester has tried this fix.

@@ -23,3 +23,7 @@ The advert says whether the relay is stopping. A caller that must leave takes a 
 ## Cost
 
 A new field in the advert.
+
+## Independent test
+
+No tester has tried this fix.

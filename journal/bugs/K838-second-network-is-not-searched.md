@@ -21,3 +21,7 @@ While the primary reports that it does not reach the peer's primary, a search di
 ## Cost
 
 A metered network wakes for each search in that state, which includes the crash of an absent peer's relay.
+
+## Independent test
+
+No tester has tried this fix.
