@@ -36,6 +36,8 @@ Simulated, 20 video calls, whose audio is about 1.3 Mbit/s:
 
 Probes and a standby's audio now cross a full trunk, and displace a little video while they last. Where audio fills about 90% of the link, a cut still gave
 a gap of 1.0 to 1.4 s on 2 of 6 seeds, and callers do not return while their probes are shed. That part is open: `AudioFilledTrunk.CallersReturnToARestartedRelay`.
+While a full link is cut, the probes of the second relay add about 1% to the callers' bytes. So `unconfirmed_copies_end_early_behind_a_shedding_trunk` exceeds its bound
+of 2.92 bytes per payload byte on 18 of 32 new seeds, against 4 before, with up to 2.97 on the six that were examined.
 
 ## What failed
 
