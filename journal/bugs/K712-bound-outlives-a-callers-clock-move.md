@@ -41,3 +41,6 @@ A model-run test of the first fix had no late packet in 26 standstills and misco
 A standstill of under four times the usual change of a link's delays is not found, if it fits within the link's queue. Between a receiver's standstill and its next exchange, the timestamps are those of a queue that has drained. Let the first packets that it reads have waited for *P*
 in a world with a standstill, and in another let them arrive as a burst, after a queue of *P* has drained. The first of them has the same stamps in both, and in a third world
 without any fault. The property test allows an error of *P* for that time, and no more.
+
+**Open,** from a second model-run test: a correctly counted suspension that resumes behind a new queue of 150 ms each way silences a long call while the queue stands, which 219f7c06 does not. The timestamps are those
+of a miscounted suspension with the whole queue in one direction. The expected failure is `QueueThatAppearsDuringASuspensionCostsAtMostItsDelay`.

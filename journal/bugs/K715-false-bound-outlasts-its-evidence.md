@@ -9,7 +9,7 @@
 **Cause.** A trunk kept its narrow claim from before a step until drift had widened it, and the receiver kept the credit even after the trunk had withdrawn it.
 Both took the earlier time for the true one. A correction and a false step have the same timestamps.
 
-**Fix.** A trunk covers both times at once, if causality allows the new one. `CreditMonitor` lowers a receiver's retained credit by what its route withdraws. It waits 1.2 s, and ignores
+**Fix.** A trunk covers both times at once, if causality allows the new one. `CreditMonitor` lowers a receiver's retained credit by what its route withdraws. It waits 4.7 s, and ignores
 a route whose proven bound has just fallen: without that, four `StandstillTest` cases lost their credit to a transient. A baseline has the time before the steps, since one that covered both would confirm either.
 
 **Tests.** `CorrectionOfAFalseKernelReachesRunningAndNewCallsThatNeedCredit`, on a trunk of 480 ms round trip, and `BaselineThatArrivesLateEndsTheFalseCreditOfARunningCall`.
@@ -48,4 +48,8 @@ Each of these gave false bounds in `StandstillsOfRelaysGiveNoFalseBound`, which 
 
 Widening all trunks of a relay by the standstill that one had proven was tried and made it worse, with 80 false bounds in 2,400 cases against 29.
 
-No independent test has tried this fix yet.
+## What a model-run test of the fix found
+
+- With a wait of 1.2 s, a route change from 190/190 to 160/220 ms gave a gap of 2.3 s, because the link gives less credit while it covers the move. The wait now outlasts that cover (`RouteChangeThatImitatesAStandstill*`).
+- **Open.** A false step of 200 ms silences one direction of running calls on a trunk of 250 ms, for up to an hour; 219f7c06 keeps them at first. It has the timestamps of a correction on a trunk of 450 and 50 ms, whose
+  packets are all late, so promise 1 decides. `FalseStepCostsARunningCallAtMostItsSize` is its expected failure. The tester judged the three changed tests to be weaker in cost, which they are.

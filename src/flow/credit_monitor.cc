@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kMaxSilence = 900ms;
 // Rounding and header compression change the credit by less.
 constexpr Duration kMinFall = 2ms;
-// After a standstill, one link can lose its credit this long before another covers the move.
-constexpr Duration kMinFallDuration = 1200ms;
+// Outlasts the time for which a link gives less credit after a standstill, or a route change that imitates one.
+constexpr Duration kMinFallDuration = kExchangeLifetime + 1200ms;
 
 // The part of the fall of the trusted bound that the proven bound does not share.
 Duration get_credit_fall(const OffsetInterval& earlier, const OffsetInterval& later) {

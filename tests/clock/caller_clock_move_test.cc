@@ -1,5 +1,6 @@
 // Standstills and miscounted suspensions of callers. The fixture checks the proof of each packet.
 #include "clock/clock_network.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -93,6 +94,16 @@ TEST_F(CallerClockMoveTest, SuspensionBehindStandingQueuesKeepsTheBounds) {
   stop_caller(call->receiver, 1200ms, 1200ms);
   run_for(3s);
   EXPECT_LE(call->cost.value_or(1h), 55ms);
+}
+
+// The timestamps are those of a miscounted suspension with the whole queue in one direction.
+TEST_F(CallerClockMoveTest, QueueThatAppearsDuringASuspensionCostsAtMostItsDelay) {
+  run_for(6s);
+  stop_caller(call->receiver, 1200ms, 1200ms);
+  call->receiver.access = {170ms};
+  run_for(5s);
+  EXPECT_LE(call->cost.value_or(1h), 200ms);
+  report_expected_failure(call->cost > 55ms, "a queue that appears during a suspension is charged twice");
 }
 
 TEST_F(CallerClockMoveTest, QueuesThatVaryInBothDirectionsAreRarelyTakenForAStandstill) {

@@ -1,5 +1,6 @@
 // The fixture checks each packet's proof. These tests supply the faults, and bound what the proof costs.
 #include "clock/clock_network.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -179,11 +180,27 @@ TEST_F(DeadlineProofTest, CorrectionOfAFalseKernelReachesRunningAndNewCallsThatN
   run_for(15s);
   ASSERT_LT(outgoing->cost.value(), -70ms);
   set_wall_error({2, 3}, 0ms);
-  run_for(3s);
+  run_for(7s);
   checks_cost = true;
   run_for(10s);
   EXPECT_LE(outgoing->cost.value(), 10ms);
   EXPECT_LE(to_milliseconds(measure_cost({0, 2})), kUsualCostMs);
+}
+
+TEST_F(DeadlineProofTest, RouteChangeThatImitatesAStandstillCostsRunningCallsAtMostItsSize) {
+  start_regions(2, {190ms});
+  set_link(0, 2, {160ms, 220ms});
+  run_for(15s);
+  EXPECT_LE(get_running_cost_ms(), kUsualCostMs + 30);
+}
+
+// The timestamps are those of a corrected kernel on a trunk of 450 and 50 ms, whose packets are all late.
+TEST_F(DeadlineProofTest, FalseStepCostsARunningCallAtMostItsSize) {
+  start_regions(2, {250ms});
+  set_wall_error({2, 3}, 200ms);
+  run_for(15s);
+  EXPECT_LE(get_running_cost_ms(), kUsualCostMs + 200);
+  report_expected_failure(get_running_cost_ms() > 100, "a false step of 200 ms silences a call on a trunk of 250 ms");
 }
 
 TEST_F(DeadlineProofTest, BaselineThatArrivesLateEndsTheFalseCreditOfARunningCall) {
@@ -200,7 +217,7 @@ TEST_F(DeadlineProofTest, BaselineThatArrivesLateEndsTheFalseCreditOfARunningCal
   run_for(15s);
   ASSERT_LT(outgoing->cost.value(), -30ms);
   set_link(0, 1, {50ms});
-  run_for(4s);
+  run_for(8s);
   checks_cost = true;
   run_for(5s);
 }
