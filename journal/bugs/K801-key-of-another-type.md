@@ -8,6 +8,4 @@
 
 **Tests.** `Http.TlsRefusesAKeyOfAnotherTypeThanTheCertificate`, and the check of `[turn_tls]` in `InitTest`.
 
-The original case passes once its certificate is valid for over 30 days; with less, `status` now warns (K755) and the case cannot start.
-
 **Its tester** tried it in part, and found no fault.

@@ -84,6 +84,6 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is slow to sync."}
       - alert: WovenlineCertificateExpiring
-        expr: wovenline_certificate_validity_seconds < 30 * 86400
+        expr: wovenline_certificate_validity_seconds < 30 * 86400 or wovenline_turn_certificate_validity_seconds < 10 * 86400
         labels: {severity: warning}
-        annotations: {summary: "The TLS certificate or authority of {{ $labels.instance }} expires within 30 days."}
+        annotations: {summary: "A TLS certificate or authority of {{ $labels.instance }} expires soon."}

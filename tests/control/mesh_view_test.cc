@@ -283,6 +283,8 @@ TEST_F(MeshProblemTest, RegionThatItsCpuLimitsShowsThatCapacityAndIsAProblemWhen
 TEST_F(MeshProblemTest, ExpiringCertificateOfTurnIsAProblem) {
   mesh_.get_report(1).inventory = {.key_ids = {1}, .turn_certificate_expiry_s = std::time(nullptr) + 100'000UL};
   EXPECT_THAT(list_problems(), testing::ElementsAre("The certificate for TURN over TLS of a-0 expires within 2 days."));
+  mesh_.get_report(1).inventory.turn_certificate_expiry_s += 20 * 86'400UL;
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
 }
 
 TEST_F(MeshViewTest, LossOfALinkWhoseTrunksHaveTooFewSamplesIsUnknown) {

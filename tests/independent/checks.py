@@ -284,10 +284,14 @@ def check_admission_progress(record, span):
 
 
 def check_node_health(record):
-    """No process may exit by itself. At the end, the mesh must report each false wall clock, and no other problem."""
+    """No process may exit by itself. At the end, the mesh must report each false wall clock. Its only other
+    problem may be the loss of a link that still loses 10% or more."""
     prefixes = {name: f"Relay {name} has a wall clock that its neighbours"
                 for name in record.false_clock_relays + record.outvoted_clock_relays}
-    breaches = [problem for problem in record.final_problems if not problem.startswith(tuple(prefixes.values()))]
+    link_prefixes = [f"The link from {source} to {target} loses " for pair, percent in record.link_loss_percents.items()
+                     if percent >= 10 for source, target in (pair, pair[::-1])]
+    breaches = [problem for problem in record.final_problems
+                if not problem.startswith((*prefixes.values(), *link_prefixes))]
     breaches += [f"the false wall clock of {name} is not reported" for name in record.false_clock_relays
                  if not any(problem.startswith(prefixes[name]) for problem in record.final_problems)]
     return Result("", record.unexpected_exits + breaches)

@@ -102,6 +102,9 @@ class ChecksTest(unittest.TestCase):
         yield checks.check_no_delivery, (without_deliveries, SPAN), (record, SPAN)
         yield checks.check_node_health, (record,), (Record(unexpected_exits=["a-0"]),)
         yield checks.check_node_health, (record,), (Record(final_problems=["a-0 is down"]),)
+        lossy = Record(final_problems=["The link from b to a loses 15%"], link_loss_percents={"ab": 15})
+        for percents in {"ab": 0}, {"ac": 15}:
+            yield checks.check_node_health, (lossy,), (dataclasses.replace(lossy, link_loss_percents=percents),)
         clock_problems = ["Relay a-0 has a wall clock that its neighbours or its trunks' delays contradict"]
         reported = Record(false_clock_relays=("a-0",), final_problems=clock_problems)
         for changes in ({"final_problems": []}, {"false_clock_relays": ()},

@@ -72,6 +72,8 @@ class Record:
     final_problems: list = dataclasses.field(default_factory=list)
     # The names of the relays whose wall clocks are still false at the end, and of those that they tie or outvote.
     false_clock_relays: tuple = ()
+    # By pair of regions, such as "ab": the loss that the link was last given.
+    link_loss_percents: dict = dataclasses.field(default_factory=dict)
     outvoted_clock_relays: tuple = ()
 
     def list_sdk_callers(self):

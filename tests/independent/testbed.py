@@ -169,6 +169,8 @@ class Testbed:
         return problems
 
     def set_link(self, pair, **conditions):
+        if "loss_percent" in conditions:
+            self.record.link_loss_percents[pair] = conditions["loss_percent"]
         for link in self.network.links[pair]:
             link.set_conditions(**conditions)
 

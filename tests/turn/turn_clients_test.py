@@ -72,8 +72,8 @@ class TurnClientsTest(InstalledMeshTestCase):
     def enable_tls_and_ipv6(self):
         """The relays share ::1, at different ports."""
         names = ",".join(f"IP:{self.ips[name]}" for name in RELAYS)
-        self.run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-days", "90", "-subj", "/CN=turn",
-                         "-addext", f"subjectAltName={names}", "-keyout", "turn.key", "-out", "turn.pem")
+        self.run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=turn", "-addext",
+                         f"subjectAltName={names}", "-keyout", "turn.key", "-out", "turn.pem")
         for index, name in enumerate(RELAYS):
             config_file = self.directory / f"mesh/nodes/{name}/relay.toml"
             ipv6_address = f"[::1]:{22000 + os.getpid() % 2000 * 4 + index}"

@@ -15,6 +15,8 @@ using Problems = std::vector<std::string>;
 constexpr int64_t kDaySeconds = 86'400;
 // The same as in packaging/examples/alerts.yml.
 constexpr int64_t kCertificateWarningDays = 30;
+// A public certificate is normally renewed with a third of its 45 to 90 days left.
+constexpr int64_t kTurnCertificateWarningDays = 10;
 constexpr size_t kMaxListedNames = 8;
 // From here on, the dashboard draws a link as bad.
 constexpr double kHeavyLossPercent = 10;
@@ -52,12 +54,12 @@ json group_nodes(const std::vector<json>& nodes, const std::vector<std::string>&
 }
 
 // Certificates from one `init` expire together, so their nodes share a sentence.
-void add_certificate_problems(const json& mesh, const char* validity_key, std::string_view subject,
-                              Problems& problems) {
+void add_certificate_problems(const json& mesh, const char* validity_key, int64_t warning_days,
+                              std::string_view subject, Problems& problems) {
   std::vector<json> nodes;
   for (json& node : list_running_nodes(mesh)) {
     const json validity_s = node.value(validity_key, json());
-    if (validity_s.is_null() || validity_s >= kCertificateWarningDays * kDaySeconds) continue;
+    if (validity_s.is_null() || validity_s >= warning_days * kDaySeconds) continue;
     node["expiry"] = validity_s <= 0
                          ? "has expired"
                          : fmt::format("expires within {} days", validity_s.get<int64_t>() / kDaySeconds + 1);
@@ -319,8 +321,10 @@ Problems list_mesh_problems(const json& mesh) {
   add_link_problems(mesh, problems);
   add_capacity_problems(mesh, problems);
   add_limit_problems(mesh, problems);
-  add_certificate_problems(mesh, "certificate_validity_s", "The TLS certificate or authority", problems);
-  add_certificate_problems(mesh, "turn_certificate_validity_s", "The certificate for TURN over TLS", problems);
+  add_certificate_problems(mesh, "certificate_validity_s", kCertificateWarningDays, "The TLS certificate or authority",
+                           problems);
+  add_certificate_problems(mesh, "turn_certificate_validity_s", kTurnCertificateWarningDays,
+                           "The certificate for TURN over TLS", problems);
   add_key_problems(mesh, problems);
   add_key_secret_problems(mesh, problems);
   for (const json& relay : mesh.at("relays")) add_caller_problems(relay, problems);

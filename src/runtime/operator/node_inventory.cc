@@ -67,8 +67,10 @@ void add_inventory_metrics(const NodeInventory& inventory, MetricsPage& page) {
     page.add_gauge("mesh_key_active", "1 for the active mesh key, and 0 for one that is only accepted.",
                    id == inventory.key_ids.front(), {{"key_id", std::to_string(id)}});
   }
-  page.add_gauge("certificate_validity_seconds", "Time until a loaded TLS certificate or authority expires.",
-                 std::min(get_certificate_validity_s(inventory), get_validity_s(inventory.turn_certificate_expiry_s)));
+  page.add_gauge("certificate_validity_seconds", "Time until the loaded TLS certificate or its authority expires.",
+                 get_certificate_validity_s(inventory));
+  page.add_gauge("turn_certificate_validity_seconds", "Time until the loaded certificate of TURN over TLS expires.",
+                 get_validity_s(inventory.turn_certificate_expiry_s));
 }
 
 }  // namespace wovenline
