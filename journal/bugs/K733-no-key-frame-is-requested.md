@@ -13,6 +13,9 @@ A count that still grows causes no request, because that is what a shed layer lo
 The first version had no exception for that second. In simulation, a new link lost some packets of the upper layers in every call, so each call made a second key frame for them.
 Such a sender's picture can therefore still fail to start; `wovenline_send_key_frame` prevents that.
 
+The first fix also counted a freeze from a frame that was dropped before the call had connected. Video at 1 frame a second then had one in 10 of 10 flows, which the case of
+[K128](K128-slow-video-counts-as-freezes.md) found. A freeze before the first picture now starts a second after the first report at the earliest.
+
 **Cost.** A receiver that joins over a long path can cause a second key frame. A layer that is shed with packets under way causes one request.
 
 **Tests.** `VideoStartTest`, `VideoFreezeTest.LossOfTheLastFrameCausesOneRequest` and `VideoFreezeTest.IgnoredRequestIsRepeatedUntilAKeyFrameArrives`.

@@ -7,7 +7,8 @@
 | `connected` for 240 to 440 ms between `unreachable` and `degraded`, in 12 of 12 callers that opened offline | The status was held only for 300 ms from the start of an outage, and only in a call that had been connected. The peer needs a deadline from the contact to judge the audio. | A caller that has offered audio during an outage stays `unreachable` until it is degraded, or both receptions have been good for 700 ms. |
 | Sends returned `WOVENLINE_OK` for 2.55 s without a relay, where the manual says 1.5 s | The limit was chosen for the stalls of recorded mobile links. | It is 1.5 s, unless the relay is still heard. |
 
-With 1.5 s for a stalled uplink too, `DownlinkCarriesAudioDuringAnUplinkOutage` fell to 86.8%, below its bound of 87%. So sends still succeed for 2.5 s if only the uplink is cut.
+With 1.5 s for a stalled uplink too, `DownlinkCarriesAudioDuringAnUplinkOutage` fell to 86.8%, below its bound of 87%. So sends still succeed for 2.5 s if only the uplink is cut
+(the expected failure `SendResultTest.PacketsAreExpectedToBeAcceptedForLongerIfOnlyTheUplinkIsCut`).
 
 A hold of 300 ms from the contact was too short in all five tested outages. Reporting `WOVENLINE_DROPPED` while still sending was rejected, because such a packet could arrive.
 

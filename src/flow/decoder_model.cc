@@ -49,9 +49,9 @@ void DecoderModel::decode_packet(size_t layer_index, const DeliveredPacket& pack
   const bool replaces_broken_layer = &shown != &state && (!shown.is_continuous || !shown.waiting_packets.empty() ||
                                                           shown.next_index <= shown.reported_index);
   if (!std::exchange(state.is_continuous, true) || replaces_broken_layer) finish_freeze(packet.send_time);
-  if (picture_time_ != kNever && packet.send_time < picture_time_) return;
-  picture_time_ = packet.send_time;
-  shown_layer_index_ = layer_index;
+  const bool is_newest = picture_time_ == kNever || packet.send_time >= picture_time_;
+  if (is_newest) picture_time_ = packet.send_time;
+  if (is_newest || !shown.is_continuous) shown_layer_index_ = layer_index;
 }
 
 void DecoderModel::decode_waiting_packets(size_t layer_index) {
@@ -63,8 +63,9 @@ void DecoderModel::decode_waiting_packets(size_t layer_index) {
 }
 
 void DecoderModel::skip_gap(LayerState& state, PacketIndex next_index, Instant send_time) {
-  // A picture that does not start is frozen too.
-  if (!state.next_index && picture_time_ == kNever) picture_time_ = send_time;
+  // A picture that does not start is frozen too, once the call has had the time for its first key frame.
+  if (!state.next_index && picture_time_ == kNever)
+    picture_time_ = std::max(send_time, std::min(first_report_time_, send_time) + kRequestTimeout);
   state.next_index = next_index;
   state.is_decodable = state.is_continuous = false;
   has_unmarked_loss_ |= key_frame_source_ != KeyFrameSource::kApplication;

@@ -117,6 +117,19 @@ TEST_F(CallStatisticsTest, SlowVideoThatReportsOvertakeHasNoFreeze) {
   EXPECT_EQ(counts.video_freeze_count, 0);
 }
 
+TEST_F(CallStatisticsTest, SlowVideoWhoseFirstFramePrecedesTheConnectionHasNoFreeze) {
+  MemoryMesh::Caller& sender = add_sender({64, 1000});
+  ASSERT_EQ(mesh.send_frame(sender, Layer::kVideo0, 60, 1200), SendResult::kDropped);
+  for (int frame_index = 0; frame_index < 5; ++frame_index) {
+    mesh.run_for(1010ms);
+    mesh.send_frame(sender, Layer::kVideo0, 3, 1200);
+  }
+  mesh.run_for(1s);
+  const ReceptionCounts counts = close_receiver();
+  EXPECT_EQ(counts.on_time_packets[1], 15);
+  EXPECT_EQ(counts.video_freeze_count, 0);
+}
+
 TEST_F(CallStatisticsTest, LossBeforeVideoIsDisabledIsAFreezeOnlyIfItLasted) {
   MemoryMesh::Caller& sender = add_sender({64, 1000});
   mesh.run_for(2s);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -54,6 +55,17 @@ TEST_F(SendResultTest, PacketsAreDroppedSoonAfterTheDocumentedTimeWithoutARelay)
   sender.payload_sizes = {120};
   mesh.run_for(1s);
   mesh.block_address(sender.address, 1700ms);
+  EXPECT_EQ(mesh.send_frame(sender, Layer::kAudio, 1, 120), SendResult::kDropped);
+}
+
+TEST_F(SendResultTest, PacketsAreExpectedToBeAcceptedForLongerIfOnlyTheUplinkIsCut) {
+  sender.payload_sizes = {120};
+  mesh.run_for(1s);
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.source != sender.address; };
+  mesh.run_for(2s);
+  report_expected_failure(mesh.send_frame(sender, Layer::kAudio, 1, 120) == SendResult::kAccepted,
+                          "K737: sends succeed for 2.5 s, not 1.5 s, if only the uplink is cut");
+  mesh.run_for(800ms);
   EXPECT_EQ(mesh.send_frame(sender, Layer::kAudio, 1, 120), SendResult::kDropped);
 }
 
