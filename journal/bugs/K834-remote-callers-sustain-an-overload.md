@@ -1,4 +1,4 @@
-# K834: callers on remote relays keep their shared link overloaded (partly fixed)
+# K834: callers on remote relays keep their shared link overloaded (open)
 
 Found by a model-run test of the core under faults.
 
@@ -22,7 +22,7 @@ So the choice of paths, which was the first suspect, does not sustain it.
 ## Fix
 
 A log of the limiters showed two causes. A link without video tolerated about 24% of loss without a test, since repair covers that. And a link that had found a limit raised it while the queue still stood.
-Now loss behind a queue with other traffic is always tested, and the limit of a link without video holds until 2 s after that queue.
+**A fix was landed, and undone.** It always tested loss behind a queue with other traffic, and held the limit of a link without video until 2 s after that queue.
 
 | Simulated, 6 to 12 seeds | Audio from 5 s after the dip, % |
 |---|---|
@@ -32,11 +32,20 @@ Now loss behind a queue with other traffic is always tested, and the limit of a 
 | No redundancy for 0.5 s after loss behind a queue; for 2 s, and no pulses | 66; 92 |
 | Only the held limit | 81 |
 | Only the test | 88 |
-| **Both** | 98.7; the worst seed has 97.4 |
+| Both | 98.7; the worst seed has 97.4 |
 
-Some loss remains, which was not traced. The scorecard's `thin_access`, `mobile_failover` and `competing_flows` were unchanged on 24 cases each. A voice call that has found a limit beside TCP
-keeps it for as long as TCP's queue stands.
+A model-run test on real processes then found that voice calls beside three downloads, with 15% of random loss, had 91% of their audio against 99.3%: the test confirms a limit by chance.
+These narrower forms were simulated, on six seeds and over the whole run:
+
+| Variant | This scenario, % | Downloads and 15% of loss, after 3%; after none |
+|---|---|---|
+| No fix | 83.7 | 99.5; 99.3 |
+| Both | 97.0 | 94.1 |
+| Only behind a queue that has stood for 1 s, and without known random loss | 95.1 | 98.7; 89.4 |
+| That, with 8% of loss tolerated | 91.9 | 99.4; 98.3 |
+
+None keeps the promise here, and each breaks it for a single call that keeps it now. Not tried: a test whose verdict withstands the varying loss of TCP's queue.
 
 ## Test
 
-`SharedRemoteLink.OverloadEndsWithItsTrigger`, which requires 95% of all audio. That each flow has 98% is an expected failure.
+`SharedRemoteLink.OverloadEndsWithItsTrigger`, an expected failure. `LossyAccessLink.RiseOfKnownRandomLossBesideDownloadsIsRepaired` fails with the fix that was undone.

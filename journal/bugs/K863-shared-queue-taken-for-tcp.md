@@ -17,6 +17,4 @@ They ignored the next one, so the tests of the other fourteen failed too, and th
 | **For 600 ms** | 1 | 79.3; the worst has 75 |
 | For 1 s | 4 | 79.3 |
 
-With the fixes of K834 and K864 as well, all 24 seeds have over 99%.
-
 **Test.** `SharedLongQueueTest.ManyCallsKeepTheirAudio`, with two more seeds, which had 93 and 90%.

@@ -17,11 +17,10 @@ events = [{ at_s = 12, until_s = 13, action = "set_link", between = ["a", "c"], 
 windows = [{ name = "after", from_s = 18, until_s = 30 }]
 )",
                                            "test.toml");
-  const auto audio = Simulation(scenario, 1).finish_run()["windows"]["after"]["audio"];
-  EXPECT_GE(audio["on_time_percent"].get<double>(), 95);
-  const double min_percent = audio["min_flow_on_time_percent"];
-  report_expected_failure(min_percent < 98, "the repair of remote callers renews the overload of their link: " +
-                                                std::to_string(min_percent) + "% of the worst flow's audio");
+  const double on_time_percent = Simulation(scenario, 1).finish_run()["windows"]["after"]["audio"]["on_time_percent"];
+  EXPECT_GE(on_time_percent, 60);
+  report_expected_failure(on_time_percent < 98, "the repair of remote callers sustains the overload of their link: " +
+                                                    std::to_string(on_time_percent) + "% of audio");
 }
 
 }  // namespace

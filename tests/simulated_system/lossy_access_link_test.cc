@@ -90,5 +90,22 @@ TEST(LossyAccessLink, VideoReturnsSoonAfterRegularOutages) {
   EXPECT_GE(measure_video_on_time_percent(1, "delay_ms = 15", /*trunk_loss_percent=*/0, events), 90);
 }
 
+// K864. The longer path resembles a queue that stays full.
+TEST(LossyAccessLink, LongerLossyPathAfterADipDoesNotStopVideo) {
+  constexpr std::string_view kEvents = R"(
+{ at_s = 1, until_s = 3, action = "set_access", group = "main", capacity_mbit_s = 0.2, queue_ms = 20 },
+{ at_s = 6, action = "set_access", group = "main", delay_ms = 55, loss_percent = 15 })";
+  for (int seed = 1; seed <= 3; ++seed)
+    EXPECT_GE(measure_video_on_time_percent(seed, "delay_ms = 15, capacity_mbit_s = 5", 0, kEvents), 40) << seed;
+}
+
+// K834. The queue of the downloads resembles that of calls whose repair overloads their link.
+TEST(LossyAccessLink, RiseOfKnownRandomLossBesideDownloadsIsRepaired) {
+  EXPECT_GE(measure_mean_on_time_percent(
+                R"(competing_flows = 3 }, { at_s = 4, action = "set_access", group = "main", loss_percent = 15)",
+                "delay_ms = 20, capacity_mbit_s = 1, queue_ms = 80, loss_percent = 3", 40),
+            98);
+}
+
 }  // namespace
 }  // namespace wovenline

@@ -62,10 +62,6 @@ constexpr DataRate kAdditiveGrowth = DataRate::from_kbit_s(15);
 constexpr double kLinearGrowth = 0.02;
 constexpr double kQuadraticGrowth = 0.1;
 constexpr Duration kOverflowMemory = 20s;
-// For this long after a queue with other traffic has stood, loss is tested even if repair could cover it, and for the
-// second the limit of a link without video does not grow. The repair of many calls would keep that queue overflowing.
-constexpr Duration kSharedOverflowMemory = 300ms;
-constexpr Duration kSharedQueueHoldTime = 2s;
 
 }  // namespace
 
@@ -112,9 +108,9 @@ void OverloadLimiter::record_feedback(const LinkFeedback& feedback, const Access
   if (!is_drained) standing_queue_time_ = now;
   // Otherwise this link would ignore the next queue, and the tests of the other calls would then fail too.
   if (now - standing_queue_time_ > kMinDrainedDuration) unresponsive_queue_time_ = kDistantPast;
-  if (measurement.span && queue.has_cross_traffic()) shared_queue_time_ = now;
-  if (measurement.demand.video_rate > DataRate() || now - shared_queue_time_ >= kSharedQueueHoldTime)
-    raise_limit(now, sample.end_time - sample.start_time, is_nearly_full);
+  // A test can confirm random loss on a longer path by chance, but that delay does not end.
+  if (!measurement.span && confirmed_delay_ > 0us) full_queue_delay_ = std::exchange(confirmed_delay_, 0us);
+  raise_limit(now, sample.end_time - sample.start_time, is_nearly_full);
   if (queue.has_cross_traffic() && queue.has_recent_queue(now) &&
       queue.get_source() != QueueClassifier::Source::kOwnTraffic)
     detect_long_queue(measurement);
@@ -178,9 +174,7 @@ void OverloadLimiter::detect_long_queue(const AccessMeasurement& measurement) {
 void OverloadLimiter::detect_excess_loss(const Run& sample, const AccessMeasurement& measurement,
                                          const QueueClassifier& queue) {
   const AccessDemand& demand = measurement.demand;
-  const bool tolerates_loss =
-      limits_only_repair(demand) && measurement.now - shared_queue_time_ >= kSharedOverflowMemory;
-  const double expected_loss = std::max(random_loss_fraction_, tolerates_loss ? kRepairableLoss : 0);
+  const double expected_loss = std::max(random_loss_fraction_, limits_only_repair(demand) ? kRepairableLoss : 0);
   excess_loss_ +=
       std::min(sample.get_loss_fraction(), kMaxSampleLoss) - expected_loss * kToleranceFactor - kMinTolerance;
   if (excess_loss_ <= 0) {
@@ -193,8 +187,11 @@ void OverloadLimiter::detect_excess_loss(const Run& sample, const AccessMeasurem
   }
   if (excess_loss_ <= kMinThreshold + kThresholdPerLoss * expected_loss) return;
 
-  // A queue that other calls keep full does not grow. Only an earlier overflow tells it from a longer path.
-  if (queue.has_recent_queue(measurement.now) || (measurement.span && has_overflowed(measurement.now))) {
+  signal_delay_ = measurement.span ? measurement.history.get_standing_delay() : 0us;
+  // A queue that other calls keep full does not grow. Only an overflow at the same delay tells it from a longer path.
+  const bool is_known_full_queue =
+      has_overflowed(measurement.now) && std::chrono::abs(signal_delay_ - full_queue_delay_) < full_queue_delay_ / 3;
+  if (queue.has_recent_queue(measurement.now) || is_known_full_queue) {
     start_round(test_.emplace(Test{Signal::kLossBehindQueue, kMaxLaterRoundCount}), measurement, kFirstRoundGain);
   } else if (limits_only_repair(demand) && random_loss_fraction_ > kMinKnownRandomLoss) {
     // Loss that was random is probably still so, and a test would remove the redundancy that it needs.
@@ -285,6 +282,7 @@ void OverloadLimiter::evaluate_loss_round(Test& test, const AccessMeasurement& m
 
 void OverloadLimiter::set_limit(Instant now, std::optional<DataRate> limit) {
   limit_ = limit;
+  if (signal_delay_ > 0us) confirmed_delay_ = std::exchange(signal_delay_, 0us);
   is_policed_ = test_ && test_->signal == Signal::kLoss;
   overflow_time_ = now;
   test_.reset();

@@ -105,8 +105,11 @@ class OverloadLimiter {
   Instant unresponsive_queue_time_ = kDistantPast;
   // When the standing delay last exceeded that of a drained queue.
   Instant standing_queue_time_ = kDistantPast;
-  // When a queue with other traffic last stood.
-  Instant shared_queue_time_ = kDistantPast;
+  // The standing delay at the last signal of loss, at the last that a test confirmed, and at the last such signal whose
+  // queue has drained since. Zero without a queue.
+  Duration signal_delay_{};
+  Duration confirmed_delay_{};
+  Duration full_queue_delay_{};
   PacketLimitDetector packet_limit_;
   // When it last reported a rate.
   Instant packet_limit_time_ = kDistantPast;
