@@ -4,6 +4,7 @@ install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME wovenline.conf COM
 install(FILES sysctl.conf DESTINATION lib/sysctl.d RENAME 60-wovenline.conf COMPONENT server)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/wovenline COMPONENT server)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT server)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md TYPE DOC COMPONENT server)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/packages)

@@ -17,7 +17,7 @@ therefore drew small scenarios of 1 to 6 calls. All figures are simulated, on on
 | K593 | They have 0.3 Mbit/s and a queue of 20 ms, under layers of 150 and 300 kbit/s | 98.6 | 11 |
 | [K594](K594-bypass-through-the-same-queue.md) | One call beside two TCP flows on a trunk of 2 Mbit/s with a queue of 200 ms. Both callers bypass it at once, so their audio crosses the queue three times. | Audio: 100 | Audio: 93 |
 
-[The known issues](../../docs/known-issues.md) list those that remain. [A later entry](../access-loss-tests.md) has the causes and fixes of K591 to K593.
+[The known issues](../../README.md#known-issues) list those that remain. [A later entry](../access-loss-tests.md) has the causes and fixes of K591 to K593.
 
 Wrong guess: that the video which was still missing after the fix of [K590](../packet-rate-limit.md) came from repeated tests of the host's limit. It was missing without
 that budget too, which is how K591 showed. K590's first test bounded the share of video, and so failed for K591; it now reads the relay's limit.
