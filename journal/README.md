@@ -102,6 +102,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [TLS streams on the workers](tls-on-workers.md)
 - [A caller's CPU after wire version 3](cpu-after-wire-3.md)
 - [Whether a video caller can cost 0.65 of cb43185](cpu-roofline.md)
+- [Where a relay's time goes](where-the-time-goes.md)
 - [The window's cost in kernel messages](window-headroom.md)
 - [What is left in the relay's own code](packet-path-stalls.md)
 - [Expected failures that concern CPU](expected-failures-cpu.md)
@@ -150,6 +151,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [Fuzzing behind the authentication, and what CI checks](fuzzing-and-ci.md)
 - [Independent checks of the promises](independent-check.md)
 - [Faults against the last changes of 0.3.0](faults-against-the-last-changes.md)
+- [Checks of the fixes K702 to K869](checks-after-0.3.0.md)
 - [Trial as a new user](new-user-trial.md)
 - [Measurements for release 0.3.0](results-of-0.3.md)
 - [Measurements for release 0.2.0](release-measurements.md)
