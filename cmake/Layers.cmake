@@ -28,7 +28,12 @@ function(wovenline_add_tests name label)
   target_compile_definitions(${name}_test PRIVATE WOVENLINE_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   WOVENLINE_BINARY="${PROJECT_BINARY_DIR}/wovenline")
   target_link_libraries(${name}_test PRIVATE wovenline_test_main ${ARGN})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${label} TIMEOUT 600)
+  set(timeout_s 600)
+  if(WOVENLINE_SANITIZERS)
+    # Sanitizers on shared cores slow a simulation up to 25 times.
+    set(timeout_s 1500)
+  endif()
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${label} TIMEOUT ${timeout_s})
   if(NOT TARGET ${label}_tests)
     add_custom_target(${label}_tests)
   endif()
