@@ -28,3 +28,14 @@ A model that wrote none of the changes read every existing test that lost or cha
 | `check_node_health` in tests/independent | It permits the report of a link that still loses 10%, and should require it. |
 | `ClosedCallIsIncomplete...`, the restoration of calls, and the expiry of TURN permissions | Each required a wrong answer that is now fixed. As strict. |
 | All others | As strict, or stricter. |
+
+## Cost
+
+Three alternating runs of 219f7c06 and 9c9fefc1 on an otherwise idle 32-core EPYC VM, as median and range.
+
+| Measure | 219f7c06 | 9c9fefc1 |
+|---|---|---|
+| CPU per video caller-second, in µs (`measure_load.py build --callers 2000 --workers 8 --seconds 6`) | 2,624 (2,559 to 2,697) | 2,519 (2,355 to 2,645) |
+| Admission at 8,000 calls/s among 1.5 million, median in ms (`bench/admission/run.sh build --nodes 3 --sustained_seconds 4 --event_seconds 0`) | 6.1 (6.0 to 6.2) | 6.9 (5.9 to 7.2) |
+| Cores of the leading control node in that run | 1.68 (1.61 to 1.69) | 1.85 (1.75 to 1.89) |
+| Cores of a follower | 0.84 (0.82 to 0.86) | 1.05 (0.98 to 1.09) |
