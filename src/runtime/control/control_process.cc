@@ -304,6 +304,11 @@ void run_control_process(const std::filesystem::path& config_file) {
   for (FileReloader reloader;;) {
     const std::optional<int> signal_number = signals.wait_for_signal(reloader.is_loading() ? kReloadCheckInterval : 1h);
     if (signal_number && signal_number != SIGHUP) break;
+    try {
+      reloader.apply_finished_load();
+    } catch (const std::exception& error) {
+      log_error("configuration not reloaded", {{"error", error.what()}});
+    }
     if (signal_number) {
       reloader.start_load([&node, config_file] {
         return [&node, config = load_control_config(config_file)] {
@@ -311,11 +316,6 @@ void run_control_process(const std::filesystem::path& config_file) {
           log_info("configuration reloaded");
         };
       });
-    }
-    try {
-      reloader.apply_finished_load();
-    } catch (const std::exception& error) {
-      log_error("configuration not reloaded", {{"error", error.what()}});
     }
   }
   log_info("control node is stopping");

@@ -89,12 +89,12 @@ std::optional<StoredIdentity> acquire_identity(RelayProcessConfig& config) {
         log_warning("waiting for a relay ID", {{"url", url}, {"error", error.what()}});
     }
     const std::optional<int> signal_number = signals.wait_for_signal(kRequestInterval);
+    key_reloader.apply_finished_load();
     if (signal_number == SIGHUP) {
       key_reloader.start_load();
     } else if (signal_number) {
       return std::nullopt;
     }
-    key_reloader.apply_finished_load();
   }
 }
 

@@ -84,12 +84,12 @@ class RelayProcess {
         log_unsupported_versions();
         next_report_time = reading.now + kLoadReportInterval;
       }
-      key_reloader_.apply_finished_load();
-      apply_turn_certificate();
       const bool is_reloading = key_reloader_.is_loading() || certificate_reloader_.is_loading();
       const Duration timeout = is_draining || is_reloading ? kDrainCheckInterval : kClockObservationInterval;
       const std::optional<int> signal_number =
           signals_.wait_for_signal(std::min(timeout, next_report_time - reading.now));
+      key_reloader_.apply_finished_load();
+      apply_turn_certificate();
       if (signal_number == SIGHUP) {
         key_reloader_.start_load();
         reload_turn_certificate();

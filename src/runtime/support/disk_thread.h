@@ -33,7 +33,8 @@ class FileReloader {
  public:
   using Update = std::function<void()>;
 
-  // load must own all that it uses. Its result supersedes that of an earlier one.
+  // load must own all that it uses. Its result supersedes that of an earlier one, so call apply_finished_load
+  // first, or frequent calls let no result be applied.
   void start_load(std::function<Update()> load);
   bool is_loading() const { return result_.valid(); }
   // Calls the result of a load that has finished, or rethrows its exception.
