@@ -1,27 +1,27 @@
-# K240: a frozen control process whose etcd leads blocks every rejoin (open)
+# K240: a frozen control process whose etcd leads blocked every rejoin
 
-Found by a model-run test of the operator's tools (`operator4/frozen_leader_process_blocks_rejoin.py`), also on 0.2.0.
-After a SIGSTOP of only the leader's control process, another node takes the ledger and admits calls. Restarted nodes
-stay `waiting`, and falsely said "there is no quorum".
+Found by a model-run test of the operator's tools, also on 0.2.0. After a SIGSTOP of only the leader's control process, another node took the ledger and admitted calls.
+Restarted nodes stayed `waiting` for as long as the pause lasted. Only a cluster with `[tls]` is affected: without it, the frozen process also serves etcd's peer port.
 
 ## Cause
 
-Only the Raft leader's supervisor changes the membership, and only it moves the Raft leadership.
+Only the Raft leader's supervisor changes the membership, and only it moved the Raft leadership.
 
-## Partial fix
+## Fix
 
-If a node that answers has a Raft leader, the waiting node says that a join needs the API of the leader's node, and names
-the nodes that do not answer. It still cannot rejoin.
+etcd accepts `MoveLeader` only on the leader's client socket. But it turns that request into the Raft message `MsgTransferLeader`, which the leader also accepts from a follower on its peer port
+(`stepLeader` in etcd's raft package). So the node that holds the ledger sends that message for its own member, if in two checks no node that answers is the Raft leader.
+A running leader takes the ledger back within a poll, so a cut between two APIs alone moves nothing, and only one node asks. Raft's safety does not depend on who asks.
 
-## Options
+Not built:
 
-These were judged from the code. None was built.
-
-- A join through a follower. One supervisor's lock now ensures that only one node at a time loses its vote, which keeps a
-  quorum a majority of the nodes. Two supervisors that edit the membership would risk acknowledged writes.
-- A transfer that a follower requests. etcd accepts `MoveLeader` only on the leader, whose client socket is local.
+- A join through a follower. One supervisor's lock ensures that only one node at a time loses its vote.
+- A watchdog that stops the frozen node's etcd. That would take the quorum from the two other nodes of three as soon as one restarts.
 
 ## Test
 
-`NodeFaultTest.NodeRejoinsWhileTheProcessOfTheRaftLeaderIsPaused` asserts the message, and the rejoin after SIGCONT. The
-rejoin during the pause is an expected failure.
+`NodeFaultTest.NodeRejoinsWhileTheProcessOfTheRaftLeaderIsPaused`, formerly an expected failure, on etcd 3.4.23. It timed out without the fix.
+
+## Cost
+
+One more election after a freeze of over about 7 s.

@@ -83,19 +83,17 @@ TEST_F(NodeFaultTest, NodeRejoinsWhileTheProcessOfTheRaftLeaderIsPaused) {
   create_cluster({.use_tls = true, .election_timeout = 2s});
   const size_t paused = cluster_->wait_for_leader();
   const size_t restarted = (paused + 1) % 3;
+  admit_call("before");
   cluster_->get_process(paused).send_signal(SIGSTOP);
   cluster_->kill_node(restarted);
   cluster_->start_node(restarted);
-  const auto is_serving = [&] { return cluster_->fetch_status(restarted)["state"] == "serving"; };
-  std::this_thread::sleep_for(15s);
-  EXPECT_THAT(cluster_->fetch_status(restarted)["problem"].dump(), testing::Not(testing::HasSubstr("no quorum")));
-  cluster_->wait_until("the node serves or names the cause", [&] {
-    return is_serving() ||
-           cluster_->fetch_status(restarted)["problem"].dump().find("etcd has a leader") != std::string::npos;
-  });
-  report_expected_failure(!is_serving(), "K240: no node rejoins while the process of the Raft leader's node is paused");
+  cluster_->wait_until("the restarted node serves",
+                       [&] { return cluster_->fetch_status(restarted)["state"] == "serving"; });
+  admit_call("during");
   cluster_->get_process(paused).send_signal(SIGCONT);
   cluster_->wait_until_ready();
+  for (const std::string name : {"before", "during"})
+    EXPECT_EQ(cluster_->send_until_decided("GET", "/v1/calls/" + name).status, 200);
 }
 
 TEST_F(NodeFaultTest, LeaderWithAHungDiskStaysDeposedAndUnready) {

@@ -85,6 +85,7 @@ Duration LedgerReplicator::run_step() try {
     service_.clear_ledger();
   }
   update_majority_state(member.voter_count);
+  supervisor_.set_ledger_leader(is_leader_);
   poll_service(member);
   if (preloader_ && member.has_complete_copy) return preload_log();
   if (!member.has_raft_leader) {

@@ -12,7 +12,8 @@ namespace {
 enum HeaderField : uint8_t { kClusterId = 1, kOwnMemberId, kRevision };
 enum StatusField : uint8_t {
   kHeader = 1,
-  kDatabaseSize = 3,
+  kProgramVersion,
+  kDatabaseSize,
   kLeaderId,
   kRaftIndex,
   kRaftTerm,
@@ -50,7 +51,8 @@ EtcdStatus EtcdClient::fetch_status() {
           .revision = header.get_integer(kRevision),
           .database_bytes = status.get_integer(kDatabaseSize),
           .used_database_bytes = status.get_integer(kUsedDatabaseSize),
-          .has_space_alarm = std::ranges::any_of(status.get_repeated_bytes(kErrors), is_space_alarm)};
+          .has_space_alarm = std::ranges::any_of(status.get_repeated_bytes(kErrors), is_space_alarm),
+          .version = std::string(status.get_bytes(kProgramVersion))};
 }
 
 std::string EtcdClient::fetch_metrics() {

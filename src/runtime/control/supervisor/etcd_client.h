@@ -30,6 +30,8 @@ struct EtcdStatus {
   uint64_t database_bytes = 0;
   uint64_t used_database_bytes = 0;
   bool has_space_alarm = false;
+  // Of the member's program, such as "3.5.16".
+  std::string version;
 };
 
 struct EtcdMember {

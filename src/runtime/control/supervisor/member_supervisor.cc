@@ -25,6 +25,8 @@ constexpr Duration kMinTransferInterval = 10s;
 constexpr Duration kListingCheckInterval = 3s;
 // At least 6 s, which outlasts a short pause of the other nodes.
 constexpr size_t kMinIsolatedCheckCount = 3;
+// One check could see an election.
+constexpr size_t kMinUnsupervisedCheckCount = 2;
 // A running voter is stalled after this many election timeouts without a leader.
 constexpr int kStallElectionCount = 5;
 // The winner of an election claims the ledger in two round trips, which is within this many election timeouts.
@@ -353,6 +355,7 @@ void MemberSupervisor::maintain_member(const MemberStatus& status) {
     isolated_check_count_ = 0;
   if (status.is_raft_leader) transfer_leadership(status.should_hand_over());
   if (status.is_raft_leader) editor_.update_placeholder_voters();
+  take_unsupervised_leadership(status, etcd_status);
 }
 
 void MemberSupervisor::join_cluster(const ControlNodeAddress& leader, const MemberStatus& leader_status) {
@@ -508,6 +511,21 @@ void MemberSupervisor::transfer_leadership_if_isolated(const std::vector<NodeSta
   const size_t index = attempt_count % members.size();
   log_warning("transferring the leadership", {{"node", members[index].name}, {"reason", "no other node answers"}});
   etcd_.call_method("Maintenance/MoveLeader", {members[index].id});
+}
+
+// Only the Raft leader's node changes the membership, so no node can join while its process is frozen. If that process
+// ran, it would take the ledger back. So a cut between the two APIs alone moves nothing, and only one node asks.
+void MemberSupervisor::take_unsupervised_leadership(const MemberStatus& status, const EtcdStatus& etcd_status) {
+  const bool is_unsupervised = is_ledger_leader_ && !status.is_raft_leader && status.can_lead() &&
+                               find_raft_leader(peers_.fetch_statuses()) == nullptr;
+  unsupervised_check_count_ = is_unsupervised ? unsupervised_check_count_ + 1 : 0;
+  if (unsupervised_check_count_ < kMinUnsupervisedCheckCount || read_monotonic_clock() < next_transfer_time_) return;
+  const std::vector<EtcdMember> members = etcd_.list_members();
+  const auto leader = std::ranges::find(members, etcd_status.leader_id, &EtcdMember::id);
+  if (leader == members.end()) return;
+  log_warning("requesting the Raft leadership", {{"node", leader->name}, {"reason", "that node does not answer"}});
+  next_transfer_time_ = read_monotonic_clock() + kMinTransferInterval;
+  peers_.request_raft_leadership(leader->peer_url, etcd_status);
 }
 
 // A transfer needs a follower with every entry, so etcd is paused instead, until the others have elected a leader. If

@@ -39,6 +39,8 @@ class MemberSupervisor {
   void set_ledger_state(uint64_t start_count, LedgerState state);
   // Likewise. A learner is promoted only once its copy is trusted.
   void set_ledger_audit(uint64_t start_count, const LedgerAudit& audit);
+  // Whether this node appends to the ledger.
+  void set_ledger_leader(bool is_leader) { is_ledger_leader_ = is_leader; }
   // Executes a request of PeerClient::send_command. It may block for seconds. Throws ClusterError.
   nlohmann::json execute_command(std::string_view command, const nlohmann::json& arguments);
 
@@ -64,6 +66,7 @@ class MemberSupervisor {
   void check_peer_port(const MemberStatus& status);
   void transfer_leadership(bool has_fault);
   void transfer_leadership_if_isolated(const std::vector<NodeStatus>& statuses, bool has_fault);
+  void take_unsupervised_leadership(const MemberStatus& status, const EtcdStatus& etcd_status);
   void force_election(const MemberStatus& status);
   void discard_damaged_member(const MemberStatus& own_status);
   void replace_stale_connections(const MemberStatus& own_status);
@@ -85,6 +88,7 @@ class MemberSupervisor {
   EtcdClient etcd_;
   PeerClient peers_;
   MembershipEditor editor_;
+  std::atomic<bool> is_ledger_leader_ = false;
 
   // Held while etcd is started or stopped, or its files are read. It is taken before status_mutex_.
   std::mutex transition_mutex_;
@@ -122,6 +126,7 @@ class MemberSupervisor {
   Instant next_listing_check_time_ = kDistantPast;
   size_t unusable_api_check_count_ = 0;
   size_t isolated_check_count_ = 0;
+  size_t unsupervised_check_count_ = 0;
   Instant next_forced_election_time_ = kDistantPast;
 
   std::optional<PeriodicThread> monitor_thread_;

@@ -15,6 +15,10 @@ Duration get_query_timeout(const ControlConfig& config) { return 500ms + config.
 // A command may make three writes to etcd, or read gigabytes of its log.
 Duration get_command_timeout(const ControlConfig& config) { return 10s + 6 * config.etcd.election_timeout; }
 
+std::string describe_peer_port_failure(const std::string& url, const HttpResult& result) {
+  return fmt::format("{}: {}", url, result.response ? fmt::format("status {}", result.response->status) : result.error);
+}
+
 }  // namespace
 
 PeerUrls list_peer_urls(const ControlConfig& config) {
@@ -150,6 +154,21 @@ bool PeerClient::reaches_peer_port(const ControlNodeAddress& node) {
       .has_status(200);
 }
 
+// etcd accepts MoveLeader only on the leader's client socket, which is local to its host. This is the message of
+// raftpb/raft.proto into which the leader turns that request, and which it also accepts from a follower.
+void PeerClient::request_raft_leadership(const std::string& leader_peer_url, const EtcdStatus& own_status) {
+  constexpr uint64_t kMsgTransferLeader = 13;
+  const auto config = config_.get_config();
+  HttpRequest request = make_peer_port_request(*config, "/raft");
+  request.method = "POST";
+  request.headers.insert(request.headers.end(), {{"X-Etcd-Cluster-ID", fmt::format("{:x}", own_status.cluster_id)},
+                                                 {"X-Server-Version", own_status.version}});
+  request.body =
+      encode_protobuf({kMsgTransferLeader, own_status.leader_id, own_status.member_id, own_status.raft_term});
+  const HttpResult result = client_.fetch_response(leader_peer_url, std::move(request), get_query_timeout(*config));
+  if (!result.has_status(204)) throw ClusterError(describe_peer_port_failure(leader_peer_url, result));
+}
+
 uint64_t PeerClient::fetch_cluster_id(const std::vector<std::string>& peer_urls) {
   const auto config = config_.get_config();
   std::string message = "cannot reach etcd's peer port";
@@ -158,8 +177,7 @@ uint64_t PeerClient::fetch_cluster_id(const std::vector<std::string>& peer_urls)
         client_.fetch_response(url, make_peer_port_request(*config, "/members"), get_query_timeout(*config));
     if (result.has_status(200))
       return std::stoull(std::string(get_header(result.response->headers, "X-Etcd-Cluster-ID")), nullptr, 16);
-    message += fmt::format("; {}: {}", url,
-                           result.response ? fmt::format("status {}", result.response->status) : result.error);
+    message += "; " + describe_peer_port_failure(url, result);
   }
   throw ClusterError(message);
 }

@@ -153,6 +153,8 @@ class PeerClient {
   // The members that a node's etcd knows. Its peer port answers this without a quorum. Throws ClusterError.
   std::vector<EtcdMember> fetch_etcd_members(const ControlNodeAddress& node);
   bool reaches_peer_port(const ControlNodeAddress& node);
+  // Asks the Raft leader's etcd to transfer the leadership to the member of own_status. Throws ClusterError.
+  void request_raft_leadership(const std::string& leader_peer_url, const EtcdStatus& own_status);
   // Asks each of peer_urls in turn, until an etcd answers. Throws ClusterError.
   uint64_t fetch_cluster_id(const std::vector<std::string>& peer_urls);
 
