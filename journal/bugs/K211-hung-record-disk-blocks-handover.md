@@ -11,16 +11,16 @@ other node took over.
 ## Fix
 
 The node waits at most 1 s for the last write, then hands over and stops etcd, and only then waits for the record threads,
-searches included.
+searches included. After 20 s of that it logs the cause and exits with status 1 (`ExitTimer`).
 
 ## Test
 
-`CallRecordTest.LeaderHandsOverAtAStopAlthoughItsRecordFilesHang`, which fails without the fix.
+`CallRecordTest.LeaderHandsOverAtAStopAlthoughItsRecordFilesHang`, which fails without either part of the fix.
 
 ## Cost and limits
 
-If a write takes over 1 s at the stop, that node loses the sessions that ended during it. The process still exits only
-when the disk returns or on SIGKILL. K230 covers the start.
+If a write takes over 1 s at the stop, that node loses the sessions that ended during it. A thread in an uninterruptible
+wait, as on a frozen file system, keeps the process in the kernel, as it does after SIGKILL. K230 covers the start.
 
 ## Report of its tester
 

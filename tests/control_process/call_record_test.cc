@@ -315,6 +315,7 @@ TEST(CallRecordTest, LeaderHandsOverAtAStopAlthoughItsRecordFilesHang) {
   cluster.get_process(leader).send_signal(SIGTERM);
   EXPECT_LT(cluster.send_until_decided("PUT", "/v1/calls/two", make_call_body()).status, 300);
   cluster.wait_until("another node leads", [&] { return cluster.wait_for_leader() != leader; });
+  EXPECT_EQ(cluster.get_process(leader).wait_for_exit(60s), 1);
   cluster.kill_node(leader);
 }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "common/scope_exit.h"
 #include "runtime/control/call_json.h"
 #include "runtime/control/call_record_log.h"
 #include "runtime/control/event_api.h"
@@ -16,6 +17,7 @@
 #include "runtime/http/server_proof.h"
 #include "runtime/operator/call_record_files.h"
 #include "runtime/support/disk_thread.h"
+#include "runtime/support/exit_timer.h"
 #include "runtime/support/logging.h"
 #include "runtime/support/process_limits.h"
 #include "runtime/support/signal_receiver.h"
@@ -34,6 +36,8 @@ constexpr size_t kMaxAdminConnections = 64;
 // The client of an older change may have given up and made later ones, which it would undo.
 constexpr Duration kMaxChangeQueueDuration = 3s;
 constexpr Duration kReloadCheckInterval = 10ms;
+// From the handover. It allows for a full queue of records on a disk that writes 15 MB/s.
+constexpr Duration kRecordStopTimeout = 20s;
 
 HttpResponse make_unauthorized_response(std::string_view message) {
   HttpResponse response = make_error_response(401, "unauthorized", message);
@@ -276,9 +280,13 @@ class ControlNode {
   // For listings and views of the mesh.
   WorkerPool read_workers_{1};
   WorkerPool supervisor_workers_;
+  ExitTimer exit_timer_;
   // These two are destroyed after the handover, because their disk may hang.
   CallRecordLog call_records_{*config_.get_config()};
   EventApi event_api_{config_, call_records_.get_event_log()};
+  ScopeExit<std::function<void()>> exit_timer_starter_{[this] {
+    exit_timer_.start_timer(kRecordStopTimeout, "exiting, because call_record_directory or event_directory hangs");
+  }};
   MemberSupervisor supervisor_;
   LedgerReplicator replicator_;
   CallRecordLog::Subscription call_record_subscription_{call_records_, replicator_};

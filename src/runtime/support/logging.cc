@@ -70,11 +70,13 @@ LogQueue& get_log_queue() {
     auto* created = new LogQueue;
     created->text_logger->set_formatter(
         std::make_unique<spdlog::pattern_formatter>("%v", spdlog::pattern_time_type::utc, /*eol=*/""));
-    std::atexit([] {
+    const auto flush_queue = [] {
       const std::future<void> flushed = get_log_queue().text_sink->flush_promise.get_future();
       get_log_queue().text_logger->flush();
       flushed.wait_for(kExitFlushTimeout);
-    });
+    };
+    std::atexit(flush_queue);
+    std::at_quick_exit(flush_queue);
     return created;
   }();
   return *queue;
