@@ -23,6 +23,14 @@ TEST(TomlTable, NamesFileLineAndKeyOfAnUnknownNestedKey) {
   EXPECT_THAT([&] { root.reject_unknown_keys(); }, throws_input_error("a.toml:5: key 'seeds.nmae': unknown key"));
 }
 
+TEST(TomlTable, NamesTheLineOfAMisspeltRequiredKey) {
+  for (const std::string key : {"regoin", "regon", "regions", "Region"}) {
+    EXPECT_THAT([&] { parse_toml("id = 1\n" + key + " = 'a'\n").get_string("region"); },
+                throws_input_error(":2: key '" + key + "': may be a misspelling of 'region', which is required"));
+  }
+  EXPECT_THAT([&] { parse_toml("id = 1\n").get_string("ip"); }, throws_input_error("key 'ip': is required"));
+}
+
 TEST(TomlTable, RefusesWrongTypesRangesAndMissingKeys) {
   const TomlTable root = parse_toml("count = 9\nratio = nan\nflag = 1\naddress = 'host:1'\n");
   EXPECT_THAT([&] { root.get_integer("count", 1, 8); }, throws_input_error(":1: key 'count': must be from 1 to 8"));

@@ -54,7 +54,7 @@ std::vector<std::optional<pid_t>> list_pids(Cluster& cluster) {
   update_cluster_file();
   std::cout << "The cluster is up, as described in " << cluster_file.string()
             << "\nDashboard: " << cluster.get_control_urls().front()
-            << "/dashboard#token=API_TOKEN\nStop it with Ctrl-C." << std::endl;
+            << "/dashboard, with the api_token of that file\nStop it with Ctrl-C." << std::endl;
   for (;;) {
     server.schedule_events(session, update_cluster_file);
     session.run_once();

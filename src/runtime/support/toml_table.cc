@@ -38,6 +38,14 @@ void reject_deep_keys(std::string_view text, const std::filesystem::path& path) 
 
 std::optional<std::string> convert_string(const toml::node& node) { return node.value_exact<std::string>(); }
 
+// Whether the two differ in one span of at most two characters, and agree in at least two.
+bool is_misspelling(std::string_view text, std::string_view key) {
+  const size_t prefix_size = std::ranges::mismatch(text, key).in1 - text.begin();
+  const size_t suffix_size = std::mismatch(text.rbegin(), text.rend(), key.rbegin(), key.rend()).first - text.rbegin();
+  const size_t common_size = std::min({prefix_size + suffix_size, text.size(), key.size()});
+  return common_size >= 2 && common_size + 2 >= std::max(text.size(), key.size());
+}
+
 // toml++ reports an unquoted string as a value of no type, or as the Boolean or number that starts with its letter.
 std::string describe_parse_error(const toml::parse_error& error) {
   const std::string_view description = error.description();
@@ -67,7 +75,7 @@ struct TomlTable::State {
   template <typename Value>
   Value read_value(std::string_view key, const std::optional<Value>& default_value, std::string_view type_name) const {
     const toml::node* node = read_node(key);
-    if (node == nullptr && !default_value) reject_value(key, "is required");
+    if (node == nullptr && !default_value) reject_missing_key(key);
     if (node == nullptr) return *default_value;
     const std::optional<Value> value =
         std::is_same_v<Value, double> ? node->value<Value>() : node->value_exact<Value>();
@@ -101,6 +109,14 @@ struct TomlTable::State {
 
   TomlTable make_child(std::string_view key, const toml::table& child) const {
     return TomlTable(std::make_shared<State>(State{document, &child, fmt::format("{}{}.", key_prefix, key)}));
+  }
+
+  [[noreturn]] void reject_missing_key(std::string_view key) const {
+    for (const auto& [other_key, node] : *table) {
+      if (!document->read_nodes.contains(&node) && is_misspelling(other_key.str(), key))
+        reject_value(other_key.str(), fmt::format("may be a misspelling of '{}', which is required", key));
+    }
+    reject_value(key, "is required");
   }
 
   [[noreturn]] void reject_value(std::string_view key, std::string_view reason) const {
@@ -191,7 +207,7 @@ SocketAddress TomlTable::get_address(std::string_view key) const { return parse_
 
 TomlTable TomlTable::get_table(std::string_view key) const {
   const toml::node* node = state_->read_node(key);
-  if (node == nullptr) reject_value(key, "is required");
+  if (node == nullptr) state_->reject_missing_key(key);
   if (!node->is_table()) reject_value(key, "must be a table");
   return state_->make_child(key, *node->as_table());
 }

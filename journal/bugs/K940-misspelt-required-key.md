@@ -1,0 +1,7 @@
+# K940: a misspelt required key was reported only as missing
+
+**Found by** a model-run trial of the manual. `regoin = "a"` gave `key 'region': is required` and the line of the table, because unknown keys are checked last. `up` also printed a dashboard URL with the placeholder `API_TOKEN`.
+
+**Fix.** If an unread key of the table differs from the missing one in a span of at most two characters, the error names that key and its line. `up` says where the token is.
+
+**Test.** `TomlTable.NamesTheLineOfAMisspeltRequiredKey`. **Cost:** none.
