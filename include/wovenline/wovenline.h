@@ -297,7 +297,7 @@ WOVENLINE_API wovenline_result wovenline_set_layer_subscribed(wovenline_call* ca
 
 /* A call starts with one unmetered network, whose ID is 0. This adds the network of the local address bind_ip, which
  * the host must route by its source, and stores its ID in network_id. A metered network carries media only while no
- * unmetered one can. */
+ * unmetered one is known to work: audio from the first overdue acknowledgement, and video after a failover. */
 WOVENLINE_API wovenline_result wovenline_add_network(wovenline_call* call, const char* bind_ip, int32_t is_metered,
                                                      uint32_t* network_id);
 WOVENLINE_API wovenline_result wovenline_set_network_metered(wovenline_call* call, uint32_t network_id,

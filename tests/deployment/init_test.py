@@ -96,6 +96,7 @@ class InitTest(ProcessTestCase):
             self.assertNotEqual(files[name], other_files[name])
         self.assertNotIn(files["api.token"].strip(), output)
         self.assertEqual([name for name in secret_names if "fra-0" in name], ["nodes/fra-0/mesh.keys"])
+        self.assertEqual([name for name, text in files.items() if text == files["ca.key"]], ["ca.key"])
 
     def test_every_command_refuses_a_secret_that_others_can_read(self):
         self.initialize_mesh(HOSTS.replace("192.0.2.", "127.0.2.").replace("198.51.100.", "127.0.3.")
@@ -152,7 +153,9 @@ class InitTest(ProcessTestCase):
             path.write_text(path.read_text().replace("127.0.0.1:7501", "10.0.0.9:7501") + "drain_timeout_ms = 50\n")
             hosts = HOSTS.replace('"192.0.2.2"', '"192.0.2.7"\ncapacity_callers = 700')
             hosts = hosts.replace('"192.0.2.10"', '"192.0.2.99"')
+            edited_text = path.read_text()
             self.assertRegex(self.initialize_mesh(hosts, name).stdout, r"changed .*fra-1/relay.toml \(advertise, ")
+            self.assertEqual(path.with_suffix(".toml.previous").read_text(), edited_text)
             config = tomllib.loads(path.read_text())
             self.assertEqual([config[key] for key in ["advertise", "capacity_callers", "admin_listen"]],
                              [["192.0.2.7:443"], 700, "10.0.0.9:7501"])
