@@ -16,16 +16,17 @@ double measure_mean(std::string_view text, const std::string& pointer, uint64_t 
   return sum / static_cast<double>(seed_count);
 }
 
-TEST(LossBursts, DoNotLimitTheVideoOfAnAccessLink) {
+// K866. The layer takes 89% of the link, which is all that media may use.
+TEST(LossBursts, DoNotStopALayerThatBarelyFitsAShortQueue) {
   constexpr std::string_view kScenario = R"(duration_s = 25
 regions = [{ name = "a" }, { name = "b" }]
 links = [{ between = ["a", "b"], delay_ms = 20 }]
-calls = [{ count = 2, name = "main", from = "a", to = "b", video_kbit_s = [300], access = { delay_ms = 15, loss_percent = 15, burst_ms = 40 } }]
+calls = [{ count = 2, name = "main", from = "a", to = "b", video_kbit_s = [150], access = { delay_ms = 15, capacity_mbit_s = 0.3, queue_ms = 20 } }]
 )";
   const double on_time_percent = measure_mean(kScenario, "/video0/on_time_percent", 8);
-  EXPECT_GE(on_time_percent, 65);
-  report_expected_failure(on_time_percent < 90,
-                          "bursts of access loss leave " + std::to_string(on_time_percent) + "% of video0");
+  EXPECT_GE(on_time_percent, 25);
+  report_expected_failure(on_time_percent < 65,
+                          "a short queue leaves " + std::to_string(on_time_percent) + "% of a layer that fits");
 }
 
 TEST(LossBursts, DoNotLimitTheVideoOfARelayAfterTheyEnd) {

@@ -70,6 +70,14 @@ TEST(LossyAccessLink, RandomLossOnEveryHopDoesNotLimitVideo) {
         << "seed " << seed;
 }
 
+// K866. Such outages resemble both a policer and a limit on packets.
+TEST(LossyAccessLink, BurstsOfLossDoNotLimitVideo) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    EXPECT_GE(measure_video_on_time_percent(seed, "delay_ms = 15, loss_percent = 15, burst_ms = 40"), 95)
+        << "seed " << seed;
+  }
+}
+
 // K593. The layer fits each of these links, but a frame that is sent at once overflows them.
 TEST(LossyAccessLink, VideoPassesAPolicerOrAQueueShorterThanAFrame) {
   for (const char* access :

@@ -35,7 +35,9 @@ constexpr Duration kMinDrainedDuration = 600ms;
 // A pacing round needs deliveries of the first multiple of the rate in use, and runs at the second.
 constexpr double kMinPacingRoundShare = 0.6;
 constexpr double kPacingRoundGain = 1.3;
-// Its loss is in excess with this tolerance, if it has this many lossy samples, which is more than one outage causes.
+// With this share of the lost bytes in irregular outages, the rest may be shorter ones.
+constexpr double kMinOutageShare = 0.3;
+// The loss of a pacing round is in excess with this tolerance, if it has more lossy samples than one outage causes.
 constexpr double kPacingRoundTolerance = 0.05;
 constexpr int kMinLossySampleCount = 4;
 // Pacing has ended the loss if under this share of the random loss remains.
@@ -70,6 +72,7 @@ void OverloadLimiter::Run::append_sample(const Run& sample) {
   end_time = sample.end_time;
   delivered_bytes += sample.delivered_bytes;
   lost_bytes += sample.lost_bytes;
+  outage_bytes += sample.outage_bytes;
   ++sample_count;
   if (sample.lost_bytes > 0) ++lossy_sample_count;
 }
@@ -78,6 +81,7 @@ void OverloadLimiter::record_feedback(const LinkFeedback& feedback, const Access
                                       const QueueClassifier& queue) {
   const Instant now = measurement.now;
   detect_packet_limit(feedback, measurement);
+  pending_.outage_bytes += static_cast<double>(packet_limit_.take_irregular_outage_bytes());
   if (pending_.start_time == kNever || pending_.start_time <= min_send_time_) {
     pending_ = {.start_time = feedback.send_time};
     return;
@@ -177,28 +181,26 @@ void OverloadLimiter::detect_excess_loss(const Run& sample, const AccessMeasurem
   const double expected_loss = std::max(random_loss_fraction_, limits_only_repair(demand) ? kRepairableLoss : 0);
   excess_loss_ +=
       std::min(sample.get_loss_fraction(), kMaxSampleLoss) - expected_loss * kToleranceFactor - kMinTolerance;
-  if (excess_loss_ <= 0) {
-    // Only a run that has ended without a signal is known to be random.
-    random_sample_count_ = std::min(random_sample_count_ + run_.sample_count, kRandomLossSampleCount);
-    const double weight = std::min(run_.sample_count / random_sample_count_, 1.0);
-    set_random_loss_fraction(std::lerp(random_loss_fraction_, run_.get_loss_fraction(), weight));
-    run_ = {};
-    excess_loss_ = 0;
-  }
+  // Only a run that has ended without a signal is known to be random.
+  if (excess_loss_ <= 0) return learn_random_loss(run_.get_loss_fraction());
   if (excess_loss_ <= kMinThreshold + kThresholdPerLoss * expected_loss) return;
 
   signal_delay_ = measurement.span ? measurement.history.get_standing_delay() : 0us;
   // A queue that other calls keep full does not grow. Only an overflow at the same delay tells it from a longer path.
   const bool is_known_full_queue =
       has_overflowed(measurement.now) && std::chrono::abs(signal_delay_ - full_queue_delay_) < full_queue_delay_ / 3;
+  const bool delivers_most =
+      demand.has_video() && run_.get_delivery_rate() > demand.get_used_rate() * kMinPacingRoundShare;
   if (queue.has_recent_queue(measurement.now) || is_known_full_queue) {
     start_round(test_.emplace(Test{Signal::kLossBehindQueue, kMaxLaterRoundCount}), measurement, kFirstRoundGain);
   } else if (limits_only_repair(demand) && random_loss_fraction_ > kMinKnownRandomLoss) {
     // Loss that was random is probably still so, and a test would remove the redundancy that it needs.
     set_random_loss_fraction(run_.get_loss_fraction());
     discard_pending_loss(measurement.now);
-  } else if (demand.has_video() && !is_policed(measurement.now) &&
-             run_.get_delivery_rate() > demand.get_used_rate() * kMinPacingRoundShare) {
+  } else if (delivers_most && run_.outage_bytes > run_.lost_bytes * kMinOutageShare) {
+    // A bottleneck keeps delivering while it drops. A round would be too short to meet the next outage.
+    learn_random_loss(run_.get_loss_fraction() * std::min(run_.outage_bytes / run_.lost_bytes, 1.0));
+  } else if (delivers_most && !is_policed(measurement.now)) {
     test_ = {.signal = Signal::kLoss,
              .rate = std::max(demand.get_used_rate(), run_.get_delivery_rate()) * kPacingRoundGain,
              .is_pacing_round = true};
@@ -206,6 +208,15 @@ void OverloadLimiter::detect_excess_loss(const Run& sample, const AccessMeasurem
   } else {
     start_loss_test(measurement);
   }
+}
+
+// Ends run_, of which loss_fraction was lost at random.
+void OverloadLimiter::learn_random_loss(double loss_fraction) {
+  random_sample_count_ = std::min(random_sample_count_ + run_.sample_count, kRandomLossSampleCount);
+  const double weight = std::min(run_.sample_count / random_sample_count_, 1.0);
+  set_random_loss_fraction(std::lerp(random_loss_fraction_, loss_fraction, weight));
+  run_ = {};
+  excess_loss_ = 0;
 }
 
 void OverloadLimiter::start_loss_test(const AccessMeasurement& measurement) {

@@ -45,6 +45,8 @@ class OverloadLimiter {
     Instant end_time;
     double delivered_bytes = 0;
     double lost_bytes = 0;
+    // See PacketLimitDetector::take_irregular_outage_bytes.
+    double outage_bytes = 0;
     int sample_count = 0;
     int lossy_sample_count = 0;
 
@@ -73,6 +75,7 @@ class OverloadLimiter {
   void detect_packet_limit(const LinkFeedback& feedback, const AccessMeasurement& measurement);
   void detect_long_queue(const AccessMeasurement& measurement);
   void detect_excess_loss(const Run& sample, const AccessMeasurement& measurement, const QueueClassifier& queue);
+  void learn_random_loss(double loss_fraction);
   void record_pulse_sample(Instant now, const Run& sample);
   void start_loss_test(const AccessMeasurement& measurement);
   void start_round(Test& test, const AccessMeasurement& measurement, double gain);

@@ -5,6 +5,9 @@
 namespace wovenline {
 namespace {
 
+// A bottleneck that passes most of a call's video delivers more often than this while it drops.
+constexpr Duration kMinGapDuration = 50ms;
+constexpr int32_t kMinGapBytes = 1000;
 // Retransmissions repair a shorter outage in time. The size excludes a lost datagram of an idle link.
 constexpr Duration kMinOutageDuration = 70ms;
 constexpr int32_t kMinOutageBytes = 2000;
@@ -12,6 +15,8 @@ constexpr int32_t kMinOutageBytes = 2000;
 constexpr Duration kMinPeriod = 450ms;
 constexpr Duration kMaxPeriod = 2100ms;
 constexpr Duration kPeriodTolerance = 45ms;
+// Two outages within kMinPeriod show for this long that the link has random ones.
+constexpr Duration kRandomOutageMemory = 15s;
 // Outages that outlast this many reductions of the rate do not depend on it.
 constexpr int kMaxReductionCount = 4;
 // With more loss between two outages, as shares of the later one and of the bytes sent, they may be runs of random
@@ -31,14 +36,28 @@ std::optional<DataRate> PacketLimitDetector::add_deliveries(std::span<const Data
   for (const DatagramDelivery& delivery : deliveries) {
     const DatagramDelivery previous = std::exchange(previous_, delivery);
     const int32_t missing_bytes = count_missing_bytes(previous, delivery);
-    if (delivery.send_time - previous.send_time < kMinOutageDuration || missing_bytes < kMinOutageBytes) continue;
+    const Duration duration = delivery.send_time - previous.send_time;
+    if (duration < kMinGapDuration || missing_bytes < kMinGapBytes) continue;
+    record_gap(delivery.send_time, missing_bytes);
+    if (duration < kMinOutageDuration || missing_bytes < kMinOutageBytes) continue;
     if (const std::optional<DataRate> period_rate = record_outage(delivery, missing_bytes)) {
       rate = passed_rate_ = *period_rate;
-    } else if (expects_outage && was_only_loss_) {
+    } else if (expects_outage && was_only_loss_ && !has_random_outages()) {
       rate = passed_rate_;
     }
   }
   return rate;
+}
+
+void PacketLimitDetector::record_gap(Instant end_time, int32_t missing_bytes) {
+  const Duration spacing = end_time - std::exchange(gap_end_time_, end_time);
+  if (spacing < kMinPeriod) close_outage_time_ = end_time;
+  if (std::chrono::abs(spacing - std::exchange(gap_spacing_, spacing)) >= kPeriodTolerance)
+    irregular_outage_bytes_ += missing_bytes;
+}
+
+bool PacketLimitDetector::has_random_outages() const {
+  return outage_end_.send_time - close_outage_time_ < kRandomOutageMemory;
 }
 
 std::optional<DataRate> PacketLimitDetector::record_outage(const DatagramDelivery& end, int32_t outage_bytes) {
@@ -54,6 +73,9 @@ std::optional<DataRate> PacketLimitDetector::record_outage(const DatagramDeliver
   const bool is_periodic = is_regular && period > kMinPeriod && period < kMaxPeriod;
   regular_count_ = is_periodic && was_only_loss && is_only_loss ? regular_count_ + 1 : 0;
   if (regular_count_ == 0 || regular_count_ > kMaxReductionCount) return std::nullopt;
+  // Two equal periods can be chance on a link with random outages.
+  if (regular_count_ == 1 && has_random_outages()) return std::nullopt;
+  close_outage_time_ = kDistantPast;
   return DataRate::from_bytes(end.delivered_bytes - start.delivered_bytes, period);
 }
 
