@@ -13,6 +13,11 @@ constexpr Duration kFailureConfirmationTime = 40ms;
 constexpr Duration kIsolationDetectionTime = 500ms;
 // After its isolation, its routes return one by one within this time.
 constexpr Duration kRouteRecoveryTime = 3s;
+// Several intervals of audio, and less than the silence of the peer that changes a status.
+constexpr Duration kMinClientSilenceDuration = 200ms;
+constexpr Duration kContactCheckInterval = 1s;
+// A client that follows a takeover, or restarts ICE, stops using this relay within this time of its last contact.
+constexpr Duration kMaxMoveDuration = 5s;
 // An ICE restart has ended by then.
 constexpr Duration kFormerSiblingLifetime = 30s;
 
@@ -25,6 +30,7 @@ SiblingRelay::SiblingRelay(Worker& worker, const TurnGrant& grant)
 
 void SiblingRelay::set_terms(const TurnTerms& terms) {
   peer_relays_ = terms.peer_relays;
+  peer_uses_turn_ = terms.peer_uses_turn;
   RelayId id = kNoRelay;
   for (const RelayId relay : terms.relays) {
     if (relay != worker_.shared.config.self.id) id = relay;
@@ -84,12 +90,25 @@ bool SiblingRelay::is_unreachable(RelayId relay) {
   return path->is_egress_suspect && worker_.now - path->failure_time >= kFailureConfirmationTime + 4 * delay;
 }
 
+bool SiblingRelay::may_have_taken_over(Instant data_time) {
+  const Instant now = worker_.now;
+  if (id_ == kNoRelay) return false;
+  const bool is_client_silent = now - data_time > kMinClientSilenceDuration;
+  // Probes keep the path measured while it is selected, so it is checked rarely while the client sends.
+  if (!is_client_silent && now - contact_check_time_ < kContactCheckInterval) return false;
+  contact_check_time_ = now;
+  if (!is_unreachable(id_)) contact_time_ = now;
+  return is_client_silent && contact_time_ != now && data_time < contact_time_ + kMaxMoveDuration &&
+         contact_time_ < data_time + kNoticeLifetime;
+}
+
 bool SiblingRelay::confirm_failure() {
   const bool has_failed = detect_failure();
-  // If the peer has failed with the sibling, no packet of it shows the failure, and this relay can serve them both.
-  if (id_ == kNoRelay || peer_relays_.contains(id_)) return has_failed;
+  // If a TURN peer has failed with the sibling, no packet of it shows the failure, and this relay can serve them both.
+  // An SDK moves by itself, and its ticket lists relays that it does not use.
+  if (id_ == kNoRelay || (peer_uses_turn_ && peer_relays_.contains(id_))) return has_failed;
   const auto is_reachable = [&](RelayId relay) {
-    return relay == worker_.shared.config.self.id || !is_unreachable(relay);
+    return relay == worker_.shared.config.self.id ? peer_uses_turn_ : !is_unreachable(relay);
   };
   const bool is_isolated = std::ranges::none_of(peer_relays_, is_reachable);
   if (is_isolated || !has_failed) {

@@ -63,6 +63,9 @@ class SiblingRelay {
   // Whether that is not this relay's own isolation. It keeps the paths under probes, so a standby calls it several
   // times a second.
   bool confirm_failure();
+  // Whether the sibling has been unreachable since about data_time, when the client's last data arrived here. It may
+  // then serve the client, and cannot say so. The serving relay calls it several times a second.
+  bool may_have_taken_over(Instant data_time);
 
  private:
   void forward_packet_to(RelayId relay, Packet packet);
@@ -79,6 +82,10 @@ class SiblingRelay {
   RelayId former_id_ = kNoRelay;
   Instant replacement_time_ = kDistantPast;
   AttachmentList peer_relays_;
+  bool peer_uses_turn_ = false;
+  // When may_have_taken_over last checked the sibling, and last found it reachable.
+  Instant contact_check_time_ = kDistantPast;
+  Instant contact_time_ = kDistantPast;
   Instant notice_time_ = kDistantPast;
   Instant start_time_ = kDistantPast;
   bool is_stopping_ = false;

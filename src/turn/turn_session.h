@@ -106,7 +106,7 @@ class TurnSession final : ProxyCaller::Listener {
   bool has_served_ = false;
   // From this time until its first payload, the client counts as attached to this relay. kNever if it does not.
   Instant ringing_time_ = kNever;
-  // When this relay last resumed after a stall.
+  // When this relay last resumed after a stall, or after a loss of contact in which the sibling may have taken over.
   Instant resume_time_ = kDistantPast;
   // Of the notice of Kind::kLeaving.
   Instant leave_time_ = kNever;

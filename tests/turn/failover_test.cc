@@ -408,7 +408,37 @@ TEST_F(TurnFailoverTest, IsolatedStandbyDoesNotTakeOver) {
   EXPECT_FALSE(has_arrived(standby_, peer_check_));
 }
 
-TEST_F(TurnFailoverTest, OnlyTheServingRelayListsTheClient) {
+TEST_F(TurnFailoverTest, PrimaryThatReturnsFromANetworkOutageReportsOnlyTheOutageBeforeTheTakeover) {
+  cut_off_relay(1);
+  send_media(mesh_, {&peer_}, 400ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 15s);
+  mesh_.link_filter = [](const auto&) { return true; };
+  send_media(mesh_, {&standby_, &peer_}, 10s);
+  const LoadReport report = mesh_.get_relay(1).build_load_report();
+  EXPECT_TRUE(report.status_changes.empty());
+  const CallQuality& record = report.ended_calls.at(0);
+  EXPECT_EQ(record.session.end, SessionEnd::kMoved);
+  EXPECT_LE(record.counts.longest_audio_gap_ms, 400);
+  EXPECT_LE(record.counts.expected_packets[0] - record.counts.on_time_packets[0], 20);
+  EXPECT_EQ(record.counts.bad_window_count, 0);
+}
+
+TEST_F(TurnFailoverTest, ClientThatVanishesAfterItsStandbyFailsIsReported) {
+  mesh_.pause_relay(3, 1h);
+  send_media(mesh_, {&primary_, &peer_}, 6s);
+  send_media(mesh_, {&peer_}, 7s);
+  EXPECT_EQ(mesh_.get_relay(1).build_load_report().status_changes.at(0).reason, StatusReason::kNoRelay);
+}
+
+TEST_F(TurnFailoverTest, ClientThatVanishesBeforeItsStandbyFailsIsReported) {
+  send_media(mesh_, {&peer_}, 3s);
+  mesh_.pause_relay(3, 1h);
+  send_media(mesh_, {&peer_}, 4s);
+  EXPECT_EQ(mesh_.get_relay(1).build_load_report().status_changes.at(0).reason, StatusReason::kNoRelay);
+}
+
+TEST_F(TurnFailoverTest, OnlyTheServingAttachmentListsTheClient) {
   const auto count_listings = [&](RelayId relay) {
     return std::ranges::count_if(mesh_.get_relay(relay).build_load_report().active_calls,
                                  [](const ActiveCall& call) { return call.turn_instance_id != 0; });
@@ -567,6 +597,55 @@ TEST_F(TurnUnsteeredClientTest, NeedsAnIceRestartAfterACrash) {
   send_media(mesh_, {&peer_}, 1s);
   EXPECT_GE(count_packets({&standby_}), 40);
 }
+
+// A participant with libwebrtc has allocations at relays 1 and 3. Its peer is an SDK, whose ticket lists them too. The
+// parameter is the peer's primary.
+class TurnSdkPeerTest : public testing::TestWithParam<RelayId> {
+ protected:
+  void SetUp() override {
+    peer_.payload_sizes = {};
+    const SocketAddress peer_address = SocketAddress::parse_text("192.0.2.99:5004").value();
+    for (TurnTestClient* client : {&primary_, &standby_}) {
+      ASSERT_EQ(client->allocate_address(), kNone);
+      ASSERT_EQ(client->bind_channel(peer_address), kNone);
+      client->send_channel_data(make_check("peer:own", client->relay));
+    }
+    send_media(mesh_, {&primary_}, 1s);
+    peer_.client->send_packet(mesh_.get_time(), Layer::kAudio, peer_check_);
+    send_media(mesh_, {&primary_}, 3s);
+  }
+
+  bool has_got_offer() const {
+    return std::ranges::count(standby_.deliveries, peer_check_, &TurnTestClient::Delivery::payload) > 0;
+  }
+
+  TurnMesh mesh_{"abab"};
+  const AttachmentList peer_relays_ = GetParam() == 1 ? AttachmentList{1, 3, 2} : AttachmentList{2, 1, 3};
+  MemoryMesh::Caller& peer_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, peer_relays_, {1, 3}));
+  const TurnCredential credential_ = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1, 3}, peer_relays_), false);
+  TurnTestClient& primary_ = mesh_.add_client(1, credential_);
+  TurnTestClient& standby_ = mesh_.add_client(3, credential_);
+  const ByteVector peer_check_ = make_check("own:peer", 2);
+};
+
+TEST_P(TurnSdkPeerTest, StandbyThatLosesItsTrunksDoesNotTakeOver) {
+  mesh_.link_filter = [&](const auto& datagram) {
+    return std::ranges::none_of(AttachmentList{1, 2, 4}, [&](RelayId relay) {
+      return std::minmax(datagram.source, datagram.destination) ==
+             std::minmax(mesh_.get_address(3), mesh_.get_address(relay));
+    });
+  };
+  send_media(mesh_, {&primary_}, 6s);
+  EXPECT_FALSE(has_got_offer());
+}
+
+TEST_P(TurnSdkPeerTest, StandbyTakesOverFromACrashedPrimary) {
+  mesh_.pause_relay(1, 1h);
+  mesh_.run_for(500ms);
+  EXPECT_TRUE(has_got_offer());
+}
+
+INSTANTIATE_TEST_SUITE_P(PeerPrimaries, TurnSdkPeerTest, testing::Values(1, 2));
 
 // A client has allocated at both relays, and has sent nothing to its peer, an SDK.
 class TurnRingingTest : public testing::Test {
