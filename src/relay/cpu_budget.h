@@ -42,6 +42,8 @@ class CpuBudget {
     return (get_level_limit() + kLevelsPerPriority - 1 - get_sublevel(call_id)) / kLevelsPerPriority;
   }
   Priority get_limit() const { return (get_level_limit() + kLevelsPerPriority - 1) / kLevelsPerPriority; }
+  // The lowest limit of any call.
+  Priority get_min_limit() const { return get_level_limit() / kLevelsPerPriority; }
   // Audio in single packets exceeds the CPU, or did so a moment ago.
   bool has_audio_shortage() const { return service_.pairs_audio; }
   bool allows_rank_changes() const { return !service_.pairs_audio && socket_delay_ < kMinBacklogDelay; }

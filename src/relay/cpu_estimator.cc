@@ -24,6 +24,8 @@ constexpr double kSupplyTolerance = 1.15;
 constexpr Duration kMinStallTime = 2 * kLoadSampleInterval;
 constexpr double kMaxStalledShare = 0.2;
 constexpr uint64_t kMaxIgnoredStallCount = 3;
+// A worker with very little CPU has long passes, so six of its samples would take over a second.
+constexpr Duration kMaxIgnoredStallTime = 500ms;
 // One sample can exceed a quota by less than this factor.
 constexpr double kMinSupplyGain = 1.4;
 
@@ -48,6 +50,7 @@ void CpuEstimator::record_sample(const LoadSample& sample, bool is_shedding) {
   const bool is_stall = sample.load * sample.interval >= kMinStallTime ||
                         (sample.is_saturated() && cpu_use < kMaxStalledShare * estimate_.demand_cores);
   stall_count_ = is_stall ? stall_count_ + 1 : 0;
+  stall_duration_ = is_stall ? stall_duration_ + std::min(sample.interval, kMaxIgnoredStallTime / 2) : 0us;
   if (!is_shedding || sample.is_saturated()) measure_supply(sample, weight);
   smooth_value(work_, sample.work / sample.interval, weight, kDemandMemory);
   may_have_gained_supply_ = cpu_use > kMinSupplyGain * estimate_.supply_cores;
@@ -57,10 +60,14 @@ void CpuEstimator::record_sample(const LoadSample& sample, bool is_shedding) {
 
 void CpuEstimator::measure_supply(const LoadSample& sample, Duration weight) {
   const double cpu_use = CpuTime(sample.cpu_time) / sample.interval;
-  if (stall_count_ == 0 || stall_count_ > kMaxIgnoredStallCount) {
-    std::shift_right(recent_supplies_.begin(), recent_supplies_.end(), 1);
-    recent_supplies_.front() = compute_supply(cpu_use, sample.load);
-  }
+  const auto push_supply = [&](RecentSupplies& supplies) {
+    std::shift_right(supplies.begin(), supplies.end(), 1);
+    supplies.front() = compute_supply(cpu_use, sample.load);
+  };
+  if (stall_count_ == 0 || stall_count_ > kMaxIgnoredStallCount) push_supply(recent_supplies_);
+  if (stall_count_ > 0) push_supply(stalled_supplies_);
+  if (stall_count_ >= stalled_supplies_.size() && stall_duration_ >= kMaxIgnoredStallTime)
+    recent_supplies_ = stalled_supplies_;
   smooth_value(cpu_use_, cpu_use, weight, kSupplyMemory);
   smooth_value(load_, sample.load, weight, kSupplyMemory);
   const double mean_supply = compute_supply(cpu_use_, load_);

@@ -17,6 +17,9 @@ class CpuEstimator {
   bool may_have_gained_supply() const { return may_have_gained_supply_; }
 
  private:
+  // Newest first.
+  using RecentSupplies = std::array<double, 3>;
+
   // The longest interval of passes that leaves no backlog.
   static constexpr CpuTime kFullBatchingInterval = 30ms;
 
@@ -35,8 +38,9 @@ class CpuEstimator {
   bool may_have_gained_supply_ = false;
   // Of consecutive samples.
   uint64_t stall_count_ = 0;
-  // Newest first.
-  std::array<double, 3> recent_supplies_{1, 1, 1};
+  Duration stall_duration_{};
+  RecentSupplies recent_supplies_{1, 1, 1};
+  RecentSupplies stalled_supplies_{1, 1, 1};
 };
 
 }  // namespace wovenline

@@ -82,9 +82,9 @@ bool RelayMessageHandler::pass_probe(Packet& packet, const TrunkConnection* next
     return false;
   }
   send_notice(packet.header, *next_lane);
-  // At the ingress, each worker sheds only its own calls.
+  // At the ingress, each worker sheds only its own calls. In transit, a rank that is shed in part counts as shed.
   const Priority cpu_limit =
-      std::max(worker_.cpu.get_limit(), packet.header.hop_index == 0 ? kAllAudioLimit : Priority{});
+      std::max(worker_.cpu.get_min_limit(), packet.header.hop_index == 0 ? kAllAudioLimit : Priority{});
   request->priority_limit = std::min({request->priority_limit, next_lane->get_link().get_priority_limit(), cpu_limit});
   packet.body = encode_message(*message, buffer);
   return true;

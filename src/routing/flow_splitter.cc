@@ -326,7 +326,10 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, Candid
 // Probes show a queue that no controller has measured, such as that of one trunk among clean ones. The excess is
 // unknown, so the region moves at most kFullSpreadRate in an interval.
 std::optional<FlowSplitter::Move> FlowSplitter::plan_queue_offload(Instant now, CandidatePath& path) const {
-  if (!path.is_healthy() || path.get_queue_delay(now) < kMinOffloadQueueDelay ||
+  // So does a transit relay that sheds audio for CPU, of which no link reports a bottleneck.
+  const bool is_shed_in_transit = path.is_shedding_audio() && !path.bottleneck && path.choice.route.size() > 2 &&
+                                  path.metrics.priority_limit >= kAllAudioLimit;
+  if (!path.is_healthy() || (path.get_queue_delay(now) < kMinOffloadQueueDelay && !is_shed_in_transit) ||
       now < path.offload_time + kAudioOffloadInterval) {
     return std::nullopt;
   }

@@ -34,6 +34,14 @@ TEST(CpuEstimatorTest, PauseOfAnIdleWorkerLeavesItsSupply) {
   EXPECT_EQ(record_samples(estimator, {.interval = 2s, .cpu_time = 300us, .load = 1}, 1).supply_cores, 1);
 }
 
+TEST(CpuEstimatorTest, SupplyFollowsThreeLongSamplesOfAStarvedWorker) {
+  CpuEstimator estimator;
+  record_samples(estimator, make_sample(0.01, 1));
+  const LoadSample starved_sample{.interval = 200ms, .cpu_time = 1ms, .load = 1};
+  EXPECT_GT(record_samples(estimator, starved_sample, 2).supply_cores, 0.3);
+  EXPECT_LT(record_samples(estimator, starved_sample, 1).supply_cores, 0.01);
+}
+
 TEST(CpuEstimatorTest, CheapPassesAtALowLoadDoNotMakeCallersLookCheap) {
   CpuEstimator estimator;
   EXPECT_GT(record_samples(estimator, make_sample(0.01, 1, 0.2, 1)).cost_factor, 0.9);

@@ -159,13 +159,16 @@ PathRole AttachmentSet::choose_idle_role(const RelayConnection& connection) cons
   if (path.is_retry && !path.has_link() && !context_.is_interrupted && !list_standbys().empty())
     return PathRole::kBackground;
   // A call that starts at an overloaded relay may not search, so this standby may be its only way to the peer.
-  if (selected.is_overloaded && context_.heartbeat.awaits_peer) return PathRole::kStandby;
+  // The same holds for a call that is shed there.
+  if (selected.is_overloaded && (context_.heartbeat.awaits_peer || context_.heartbeat.audio_shed))
+    return PathRole::kStandby;
   return path.is_remote && path.cost.is_outside_home && !selected.cost.is_outside_home ? PathRole::kBackground
                                                                                        : PathRole::kStandby;
 }
 
 void AttachmentSet::run_maintenance() {
   for (const auto& connection : connections_) {
+    connection->request_invitation(context_.heartbeat.audio_shed && selected_->get_path().is_overloaded);
     const size_t sent_size = connection->run_maintenance();
     if (connection.get() != selected_ && &connection->get_network() == &selected_->get_network())
       connection->get_last_mile().charge_external_bytes(sent_size);
@@ -254,7 +257,9 @@ AttachmentList AttachmentSet::list_relays() const {
     if (connection == nullptr || relays.contains(connection->get_path().relay)) return;
     // The relay sheds what a link across a bottleneck would carry, so the peer must leave it.
     const AccessPath& path = connection->get_path();
-    if (relays.empty() || (!path.cost.is_closing && !crosses_bottleneck(path)))
+    // A relay that sheds the call for CPU still passes reports, so the peer's route to it would stay valid.
+    const bool sheds_call = connection->get_state().service.is_call_shed() && !selected_->get_path().is_overloaded;
+    if (relays.empty() || (!path.cost.is_closing && !crosses_bottleneck(path) && !sheds_call))
       relays.push_back(connection->get_path().relay);
   };
   add_relay(selected_);

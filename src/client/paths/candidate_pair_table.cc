@@ -141,7 +141,9 @@ void CandidatePairTable::recover_route() {
     const AccessPath& path = *candidate.path;
     // Evidence for another route from an ingress without routes is outdated.
     if (&path == selected_.path) return !path.has_route && candidate.route->ingress != candidate.route->egress;
-    const bool may_be_cut = selected_.path->has_route && path.acknowledged_time + 2 * kMaxJitter < outage_start_time_;
+    // An invitation is recent, and the route of a shed call has no outage, because its reports pass.
+    const bool may_be_cut = selected_.path->has_route && !(conditions_.is_starved_of_cpu && path.invites_caller) &&
+                            path.acknowledged_time + 2 * kMaxJitter < outage_start_time_;
     return path.is_remote &&
            (may_be_cut || (conditions_.is_mesh_congested && path.shares_bottleneck(conditions_.is_route_narrow)));
   });

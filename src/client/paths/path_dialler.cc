@@ -135,8 +135,11 @@ bool PathDialler::covers_relay(const RelayConnection& connection) const {
   // A drain does not wait for the failure of a relay that has probably left the mesh.
   const bool is_primary_closing = demand_.selected != nullptr && demand_.selected->get_path().cost.is_closing;
   if (is_primary_closing && !path.has_link() && connection.get_outage_duration() >= kDialTimeout) return false;
+  // A call that its relay sheds for CPU may need the standby outside the region, and starts no search.
+  const bool is_needed = path.cost.is_outside_home && context_.heartbeat.audio_shed && demand_.selected != nullptr &&
+                         demand_.selected->get_path().is_overloaded;
   // Without any relay there is no audio that further dials could harm.
-  return !demand_.is_searching ||
+  return (!demand_.is_searching && !is_needed) ||
          (!path.has_link() && connection.get_outage_duration() < kDialTimeout / (is_selected_usable() ? 1 : 2));
 }
 

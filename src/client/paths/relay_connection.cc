@@ -252,6 +252,18 @@ void RelayConnection::send_heartbeat() {
   next_heartbeat_time_ = context_.now + interval;
 }
 
+void RelayConnection::request_invitation(bool is_starved) {
+  const Instant now = context_.now;
+  starvation_time_ = is_starved ? std::min(starvation_time_, now) : kNever;
+  if (!is_starved || !link_ || primary_ || role_ == PathRole::kDormant || path_.is_overloaded) return;
+  // The standbys of the caller's own region answer first.
+  const Instant start_time = starvation_time_ + (path_.is_remote ? kFastHeartbeatInterval : 0ms);
+  const Instant request_time = heartbeat_times_[heartbeat_sequence_ % heartbeat_times_.size()];
+  if (now >= (request_time < start_time ? start_time
+                                        : request_time + std::max(request_time - start_time, kFastHeartbeatInterval)))
+    send_heartbeat();
+}
+
 // Without jitter, the connections of a burst of calls would stay in phase.
 Duration RelayConnection::draw_background_interval() {
   if (role_ == PathRole::kDormant) return kDormantHeartbeatInterval;

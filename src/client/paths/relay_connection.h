@@ -52,6 +52,9 @@ class RelayConnection final : private MessageHandler {
   // datagram with media. Returns the IP bytes that the connection has sent since the last call.
   size_t run_maintenance();
   void send_heartbeat();
+  // Called at each maintenance. A standby invites a caller only in its answer to a heartbeat, so this sends them early
+  // while is_starved, at growing intervals.
+  void request_invitation(bool is_starved);
   // Returns the next timeout.
   Instant poll(DatagramSink& sink);
 
@@ -141,6 +144,8 @@ class RelayConnection final : private MessageHandler {
   IntroductionTracker introduction_;
   uint32_t heartbeat_sequence_ = 0;
   Instant next_heartbeat_time_ = kNever;
+  // Since when the primary has lacked the CPU for this call, or kNever.
+  Instant starvation_time_ = kNever;
   // The send times of the last heartbeats, by sequence number.
   std::array<Instant, 8> heartbeat_times_{};
 };

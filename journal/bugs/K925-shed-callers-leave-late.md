@@ -1,0 +1,33 @@
+# K925: calls stay silent at a relay that lacks CPU, while another has some to spare
+
+**Found by** `search-faults --many-workers --cpu-faults` (5 of the 7 breaches in 200 seeds from 7310000), and by a trace of
+`pause_of_a_busy_relay_leaves_its_sibling_shedding`, which [K110](K110-cpu-shortage-hits-too-many-calls.md) had put down to the rate of invitations.
+
+**How it showed.** Gaps of 1 to 3 s when one relay or region was starved. After the pause of a busy relay, single calls had no audio for up to 12 s.
+
+## Causes and fixes
+
+| Cause | Fix |
+|---|---|
+| A caller asked for an invitation only with a standby's regular heartbeat: after up to 1 s, or 2.8 s outside its region. | It asks at once, outside its region 100 ms later, and then at doubling intervals. |
+| It ignored the invitation of a remote standby while its route was valid. The route of a shed call is, because reports pass. | An invitation counts as evidence that the link is not cut. |
+| A dead standby outside the region was replaced after 10 s, since an overload suppresses searches. | A shed caller replaces that one standby as in a search. |
+| After the move, the peer kept the shedding relay as its egress: it was still listed, and passed reports. | The caller withdraws it from its list, which senders of 0.3.0 follow too. |
+| Flows through a transit relay that shed their audio did not move. No link had a bottleneck, and the other paths crossed saturated relays too. | Such a path is offloaded like one with an unmeasured queue. |
+| A probe reported a rank as carried if the transit relay carried any of its four levels. | It reports the lowest limit. |
+| The supply followed a shortage after six samples, which last 150 to 250 ms each on a starved worker. | Three that cover 500 ms suffice. |
+
+Simulated, failing seeds:
+
+| Scenario | Before | After |
+|---|---|---|
+| Seeds 7310002, 7310104 and 7310160 of the search, replayed on 12 seeds | 2, 7 and 12 | 0 |
+| Seed 7310022: a whole region at 600%, and a dead standby | 12 of 12, with a gap of 3 s | 15 of 24. The traced one has a gap of 0.35 s, and loses audio until 1.4 s after the onset. |
+| `pause_of_a_busy_relay_leaves_its_sibling_shedding` | 2 of 12; 7 of 20 in an earlier count | 1 of 12 (seed 20), in which one call has a gap of 6.3 s |
+
+**What failed.** Adopting the supply of any four stalled samples: `CpuBudgetTest.ShedsCallsForConsecutiveStallsOnlyOnceTheyLast` requires six short ones.
+
+**Cost.** About five more heartbeats from each shed caller to each standby that is not overloaded.
+
+**Tests.** `StarvedRelay.ShedCallers*`, whose scenarios fail on 5 of 12, 8 of 8 and 8 of 8 seeds without the fix, `StarvedRelay.CallsThatLeaveASheddingRelayDoNotKeepUsingIt`,
+and `CpuEstimatorTest.SupplyFollowsThreeLongSamplesOfAStarvedWorker`.
