@@ -51,6 +51,18 @@ expect = { "audio.max_gap_ms" = { max = 1000 } })",
                    6);
 }
 
+// A call whose own worker stalls moves to the other relay, which costs 0.5% of the audio.
+TEST(StarvedRelay, AudioThatWaitsForAStalledWorkerTakesAnotherLane) {
+  expect_no_breach(R"(duration_s = 7
+mesh = { control_nodes = 1, relay_workers = 2 }
+regions = [{ name = "a" }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 10 }]
+calls = [{ name = "all", count = 1, from = "a", to = "b" }]
+events = [{ at_s = 2, until_s = 2.6, action = "stall", target = "a-0", worker = 0, percent = 100, stall_ms = 600 }]
+expect = { "audio.on_time_percent" = { min = 99.4 } })",
+                   6);
+}
+
 // The pause can move most callers to a-1. Those that leave it again must not keep it as a transit relay, nor their
 // peers as the egress.
 TEST(StarvedRelay, CallsThatLeaveASheddingRelayDoNotKeepUsingIt) {
