@@ -84,6 +84,7 @@ void AccessClock::update_offset(Instant now, const CallClock& call_clock) {
   const Duration move =
       offset_.proven.get_width() - clock_.get_bounds().get_interval(now).value_or(offset_.proven).get_width();
   offset_.margin = std::max((offset_.trusted.get_width() - call_clock.min_round_trip_time) / 2, move);
+  offset_.recent = clock_.get_bounds().get_recent_interval();
   const Duration rise = offset_.proven.min - previous.proven.min;
   if (previous.expiry_time == kDistantPast || rise <= kMoveTolerance) return;
   recent_rise_ = rise + (now - rise_time_ < kDeliveryDeadline ? recent_rise_ : 0us);

@@ -11,6 +11,8 @@ struct LinkOffset {
   OffsetInterval proven;
   // The part of proven that contains the offset if wall clocks are true, or if the link's delays are equal.
   OffsetInterval trusted;
+  // For an access link, the bounds of its last exchanges alone, which a standing queue widens. They prove nothing.
+  std::optional<OffsetInterval> recent;
   // How much better a receiver's bound from earlier packets may be. See ClockTranslation::margin.
   Duration margin{};
   // See ClockRateMonitor::get_rate_error.

@@ -1,6 +1,5 @@
 #include "clock/offset_bounds.h"
 
-#include <span>
 #include <utility>
 
 namespace wovenline {
@@ -67,7 +66,7 @@ void OffsetBounds::record_move(Instant now, Instant move_time) {
 // reference is any three consecutive ones before them.
 OffsetInterval OffsetBounds::cover_hidden_move(OffsetInterval bounds, const OffsetInterval& sample) const {
   constexpr size_t kReferenceCount = 3;
-  const std::span known = std::span(recent_samples_).first(std::min(sample_count_, recent_samples_.size()));
+  const std::span known = get_recent_samples();
   for (size_t index = 1; index + kReferenceCount <= known.size(); ++index) {
     OffsetInterval best = known[index].sample;
     OffsetInterval worst = best;
@@ -103,6 +102,13 @@ void OffsetBounds::update_round_trip_time(const ClockExchange& exchange, const O
   // Probes can follow each other within a round trip, and then none would be independent of its predecessor.
   if (is_independent || (needs_confirmation_ && !needed_confirmation)) independent_exchange_ = exchange;
   min_round_trip_time_ = std::clamp(sample.get_width(), std::max(plausible, 0us), known);
+}
+
+std::optional<OffsetInterval> OffsetBounds::get_recent_interval() const {
+  std::optional<OffsetInterval> interval;
+  for (const RecentSample& recent : get_recent_samples())
+    interval = interval.value_or(recent.sample).intersect_with(recent.sample);
+  return interval;
 }
 
 Duration OffsetBounds::get_recent_move(Instant now, Duration max_age) const {

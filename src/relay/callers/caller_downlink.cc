@@ -53,7 +53,9 @@ void CallerSession::send_to_caller(Packet& packet) {
     return;
   }
   // The downlink's delay and the width of the caller's clock bound add up to one round trip.
-  header.delay_ahead = std::max(link.round_trip_time_ - heartbeat_.clock_savings, 0us) + kClockErrorAllowance;
+  const Duration downlink_cost = std::min(link.round_trip_time_ - heartbeat_.clock_savings,
+                                          heartbeat_.max_downlink_cost.value_or(Duration::max()));
+  header.delay_ahead = std::max(downlink_cost, 0us) + kClockErrorAllowance;
   // Whichever of a packet and its duplicate arrives first is the only one on this link, and needs its repair.
   header.is_duplicate = false;
   header.rank = 0;
