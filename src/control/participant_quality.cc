@@ -70,17 +70,23 @@ void ParticipantQuality::add_peer_counts(const ReceptionCounts& peer_counts) {
     heard_instance_count_ = std::max(heard_instance_count_, peer_counts.peer_restart_count + 1);
 }
 
+size_t ParticipantQuality::count_known_instances() const {
+  size_t takeover_count = 0;
+  for (const Instance& instance : instances_) takeover_count += instance.counts.takeover_count;
+  // Each takeover has a predecessor.
+  return std::max<size_t>({count_reported_instances(), heard_instance_count_, takeover_count + (takeover_count > 0)});
+}
+
 std::optional<ReceptionCounts> ParticipantQuality::get_total() const {
   if (instances_.empty()) return std::nullopt;
-  ReceptionCounts total{.is_final = count_reported_instances() >= heard_instance_count_};
+  ReceptionCounts total{.is_final = count_reported_instances() == count_known_instances()};
   for (const Instance& instance : instances_) add_counts(total, instance.counts);
   return total;
 }
 
 size_t ParticipantQuality::count_sessions() const {
   const ReceptionCounts total = get_total().value_or(ReceptionCounts());
-  return std::max<size_t>(count_reported_instances(), heard_instance_count_) + total.failover_count -
-         std::min(total.takeover_count, total.failover_count);
+  return count_known_instances() + total.failover_count - std::min(total.takeover_count, total.failover_count);
 }
 
 }  // namespace wovenline

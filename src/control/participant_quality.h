@@ -37,6 +37,8 @@ class ParticipantQuality {
  private:
   void merge_instance();
   size_t count_reported_instances() const { return merged_instance_count_ + instances_.size(); }
+  // Also those that only the peer or a successor knows of.
+  size_t count_known_instances() const;
 
   std::vector<Instance> instances_;
   // Old instances that are summed in the first element, and the IDs of the last of them.

@@ -48,6 +48,16 @@ class CallQualityTest : public AdmissionFixture {
   CallId call_id_ = 0;
 };
 
+TEST_F(CallQualityTest, TakeoverFromAnInstanceThatNoRelayReportsIsPartial) {
+  ReceptionCounts counts = make_counts(500, 500, 1);
+  counts.takeover_count = 1;
+  counts.is_final = true;
+  report_session(2, kClosed, counts, 2);
+  EXPECT_FALSE(find_quality().value().is_final);
+  report_session(1, kMoved, {.is_final = true}, 1);
+  EXPECT_TRUE(find_quality().value().is_final);
+}
+
 TEST_F(CallQualityTest, TimeoutAtAFormerPrimaryIsNotTheEnd) {
   report_session(2, kOngoing, make_counts(110, 100, 1));
   report_session(1, kLost, make_counts(100, 100));
