@@ -67,6 +67,7 @@ class ProxyCaller final : public CallerLink {
   void set_presence(const Presence& presence);
   // arrival_time is when the relay received payload, which has 1 to kMaxPayloadSize bytes.
   void send_payload(Instant arrival_time, Bytes payload);
+  bool can_open_packet(const Packet& packet) { return receiver_.can_open_packet(packet); }
   // The next payload of the peer that is provably within its deadline, or an empty one. It sets sink's deadline.
   Bytes pop_payload(ClientSink& sink);
   // Returns the next timeout.

@@ -162,7 +162,10 @@ bool TurnSession::intercept_packet(const Packet& packet) {
     if (state_ != State::kStandby && worker_.now - resume_time_ < kMinStallDuration) return true;
     if (std::optional<ServingNotice> notice = sibling_.receive_notice(packet)) handle_notice(std::move(*notice));
   } else if (state_ != State::kStandby) {
-    return false;
+    // An SDK seals for the sibling's instance from its first report on, but keeps an egress that answers.
+    const bool may_have_successor = worker_.should_move_callers() || sibling_.is_serving();
+    if (!may_have_successor || packet.body.empty() || caller_->can_open_packet(packet)) return false;
+    sibling_.forward_packet(packet);
   } else if (needs_takeover(packet.header)) {
     next_state_ = State::kTakingOver;
   } else {

@@ -645,6 +645,24 @@ TEST_P(TurnSdkPeerTest, StandbyTakesOverFromACrashedPrimary) {
   EXPECT_TRUE(has_got_offer());
 }
 
+TEST_P(TurnSdkPeerTest, DrainLosesNoAudioOfThePeer) {
+  const auto send_audio = [&](const TurnTestClient& client, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      const Instant now = mesh_.get_time();
+      peer_.client->send_packet(now, Layer::kAudio, make_rtp_packet(TurnMesh::kAudioType, get_number(now)));
+      send_media(mesh_, {&client}, 20ms);
+    }
+  };
+  send_audio(primary_, 2s);
+  for (RelayId relay = 1; relay <= 4; ++relay)
+    mesh_.get_relay(relay).apply_control_update({.policy = TrafficPolicy{{{{PolicyScope::kRelay, "relay-1"}, true}}}});
+  send_audio(primary_, 200ms);
+  ASSERT_TRUE(has_got_offer());
+  send_audio(standby_, 6s);
+  mesh_.run_for(100ms);
+  EXPECT_EQ(count_packets({&primary_, &standby_}), 410);
+}
+
 INSTANTIATE_TEST_SUITE_P(PeerPrimaries, TurnSdkPeerTest, testing::Values(1, 2));
 
 // A client has allocated at both relays, and has sent nothing to its peer, an SDK.
