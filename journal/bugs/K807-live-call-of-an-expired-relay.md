@@ -13,6 +13,6 @@ and have appeared nowhere else (`HeldCalls`). They stay admitted until the relay
 
 **Cost.** A call that is abandoned in the 8 s before its relay crashes, or at the crash, stays admitted for 200 minutes unless the backend deletes it. The leader reads all calls once per such relay.
 
-**What remains.** Callers that move to a relay behind its partition are unseen, and so are all if the leader changes within that first idle timeout. Their call gets 404 until it is restored.
+**What remains.** Callers that move to a relay behind its partition are unseen, and so are all to a leader that has started since. Their call gets 404 until it is restored. [K946](K946-standby-listing-defeats-the-hold.md) replaced the rule for "appeared nowhere else".
 
 **Its tester** saw the calls held, except on a relay that the policy drains, which the first version took for one that had exited (`AbsentRelayTest.LiveCallOfARelayThatThePolicyDrainsOutlastsItsExpiry`).

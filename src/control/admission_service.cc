@@ -637,6 +637,7 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   for (const CallQuality& quality : report.ended_calls)
     add_session(now, {report.contact.id, self.get_event_time(report.contact.id, quality.session.age_ms), quality});
   self.turn_callers.record_report(now, report);
+  self.held_calls.record_report(now, report);
   if (!is_leader()) return std::nullopt;
   self.membership.register_report(report);
   self.match_active_calls(now, report);

@@ -20,6 +20,8 @@ struct CallActivity {
   Instant last_active_time = kDistantPast;
   // When this leader admitted the call, or a caller closed it. kDistantPast if a relay has listed it since.
   Instant vacancy_time = kDistantPast;
+  // When a relay last listed the call that had not done so before.
+  Instant attachment_time = kDistantPast;
   std::array<RelayId, 2> last_relays{};
   RecentHangUp hang_up;
 };

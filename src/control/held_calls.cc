@@ -9,16 +9,43 @@ namespace {
 constexpr size_t kMaxHeldCallCount = 16'384;
 // 200 minutes by default, which few calls outlast.
 constexpr int kExpiryTimeoutsPerHold = 10;
+// A standby lists a call until kSessionTimeout after its last packet, which can follow the primary's last report.
+constexpr Duration kMaxStandbyListingDuration = 10s + 2 * kLoadReportInterval;
 
 const LimitCounter kHeldCallLimit("held_calls",
                                   "calls of a relay that is cut off get 404 from its expiry to its return");
 
-// Whether the relay's last report of the call's slice had the call.
-bool was_last_listed(const CallEntry& entry, const RelayState& state) {
-  return entry.activity.last_active_time >= state.series.back().slice_report_times[entry.call_id % kCallSliceCount];
+// A later leader has seen no report of the call.
+bool was_listed_elsewhere(const CallActivity& activity, RelayId relay, Instant start_time) {
+  return activity.last_relays[0] != relay && activity.last_relays[0] != kNoRelay &&
+         activity.last_active_time > start_time;
 }
 
 }  // namespace
+
+void HeldCalls::record_report(Instant now, const LoadReport& report) {
+  if (!listed_calls_.contains(report.contact.id))
+    std::erase_if(listed_calls_, [&](const auto& entry) { return registry_.find_relay(entry.first) == nullptr; });
+  auto& slices = listed_calls_[report.contact.id];
+  std::array<std::vector<CallId>, kCallSliceCount> reported_slices;
+  for (const ActiveCall& call : report.active_calls) {
+    const size_t index = call.call_id % kCallSliceCount;
+    reported_slices[index].push_back(call.call_id);
+    if (std::ranges::binary_search(slices[index], call.call_id)) continue;
+    if (const CallEntry* entry = ledger_.get_calls().find_by_id(call.call_id)) {
+      entry->activity.attachment_time = now;
+      entry->activity.vacancy_time = kDistantPast;
+    }
+  }
+  for (size_t offset = 0; offset < kCallSliceCount; ++offset) {
+    const size_t index = (report.slice_index + kCallSliceCount - offset) % kCallSliceCount;
+    std::vector<CallId>& slice = slices[index];
+    if (offset < std::max<size_t>(report.slice_count, 1)) slice.clear();
+    std::ranges::sort(reported_slices[index]);
+    const auto middle = slice.insert(slice.end(), reported_slices[index].begin(), reported_slices[index].end());
+    std::ranges::inplace_merge(slice, middle);
+  }
+}
 
 void HeldCalls::update_lists(Instant now, const std::vector<RelayId>& absent_relays) {
   std::map<RelayId, Instant> previous_times = std::exchange(start_times_, {});
@@ -47,11 +74,12 @@ void HeldCalls::update_lists(Instant now, const std::vector<RelayId>& absent_rel
 }
 
 bool HeldCalls::is_held(const CallEntry& entry) const {
-  const RelayId last_relay = entry.activity.last_relays[0];
-  return entry.activity.vacancy_time == kDistantPast &&
+  const CallActivity& activity = entry.activity;
+  return activity.vacancy_time == kDistantPast &&
          std::ranges::any_of(ledger_.get_fleet_history().held_calls, [&](const HeldCallList& list) {
-           // A later leader has seen no report of the call.
-           return (last_relay == list.relay || last_relay == kNoRelay) &&
+           const auto start_time = start_times_.find(list.relay);
+           return (start_time == start_times_.end() ||
+                   !was_listed_elsewhere(activity, list.relay, start_time->second)) &&
                   std::ranges::binary_search(list.call_ids, entry.call_id);
          });
 }
@@ -61,14 +89,17 @@ void HeldCalls::add_lists(const std::vector<RelayId>& relays) {
   size_t call_count = 0;
   for (const HeldCallList& list : history.held_calls) call_count += list.call_ids.size();
   std::map<RelayId, std::set<CallId>> call_ids;
-  for (size_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
-    for (const auto& entry : ledger_.get_calls().get_shard_entries(shard_index)) {
-      const CallActivity& activity = entry->activity;
-      const RelayId relay = activity.last_relays[0];
-      if (std::ranges::count(relays, relay) == 0 || activity.vacancy_time != kDistantPast ||
-          !was_last_listed(*entry, *registry_.find_relay(relay)) || is_held(*entry))
+  for (const RelayId relay : relays) {
+    const Instant report_time = registry_.find_relay(relay)->report_time;
+    std::set<CallId> listed_ids;
+    for (const std::vector<CallId>& slice : listed_calls_[relay]) listed_ids.insert(slice.begin(), slice.end());
+    for (const CallId call_id : listed_ids) {
+      const CallEntry* entry = ledger_.get_calls().find_by_id(call_id);
+      if (entry == nullptr || entry->activity.vacancy_time != kDistantPast || is_held(*entry)) continue;
+      if (was_listed_elsewhere(entry->activity, relay, report_time + kMaxStandbyListingDuration) ||
+          entry->activity.attachment_time > report_time)
         continue;
-      if (kHeldCallLimit.check_capacity(call_count++, kMaxHeldCallCount)) call_ids[relay].insert(entry->call_id);
+      if (kHeldCallLimit.check_capacity(call_count++, kMaxHeldCallCount)) call_ids[relay].insert(call_id);
     }
   }
   for (const auto& [relay, ids] : call_ids) history.held_calls.push_back({relay, {ids.begin(), ids.end()}});

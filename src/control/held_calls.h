@@ -8,13 +8,15 @@
 
 namespace wovenline {
 
-// Only the leader uses it.
+// Only the leader calls methods other than record_report.
 class HeldCalls {
  public:
   // The references outlive this object.
   HeldCalls(const AdmissionConfig& config, Ledger& ledger, const RelayRegistry& registry)
       : config_(config), ledger_(ledger), registry_(registry) {}
 
+  // Follows RelayRegistry::record_report.
+  void record_report(Instant now, const LoadReport& report);
   // absent_relays have been out of contact for so long that the callers of a dead one are reported elsewhere.
   void update_lists(Instant now, const std::vector<RelayId>& absent_relays);
   bool is_held(const CallEntry& entry) const;
@@ -27,6 +29,8 @@ class HeldCalls {
   const AdmissionConfig& config_;
   Ledger& ledger_;
   const RelayRegistry& registry_;
+  // By relay and slice: the calls of the last report of that slice, and those that were new after it, sorted.
+  std::map<RelayId, std::array<std::vector<CallId>, kCallSliceCount>> listed_calls_;
   std::vector<RelayId> searched_relays_;
   // When this node first saw each relay's list, so the hold starts again on a new leader.
   std::map<RelayId, Instant> start_times_;

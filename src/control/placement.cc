@@ -17,6 +17,8 @@ constexpr Duration kMaxSpillDelay = 75ms;
 // trunks, which fills datagrams and reveals losses sooner.
 constexpr double kCrossPlaneFactor = 1.25;
 constexpr uint32_t kCrossPlaneCallers = 8;
+// A ticket then still works after one relay has stopped.
+constexpr size_t kRelaysPerFamily = 2;
 
 // Lists the standbys and spares of a primary.
 class RelayLister {
@@ -36,13 +38,23 @@ class RelayLister {
     }
     if (!others.empty()) add_live_relay(relays, serving, others.front());
     // A region that looks dead may only be cut off, and then its callers reach nothing else.
-    if (home.live_relays.empty() && !home.relays.empty()) relays.push_back(home.relays[hash_ % home.relays.size()].id);
+    if (home.live_relays.empty() && !home.relays.empty()) relays.push_back(choose_unserving_relay(home));
     add_live_relay(relays, serving, serving);
     if (!others.empty()) add_live_relay(relays, serving, others.back());
     if (!others.empty()) add_live_relay(relays, serving, others.front());
     fill_spares(relays, home);
-    for (const size_t family_index : {0, 1}) add_missing_family(relays, home, family_index);
+    add_missing_families(relays, home, kRelaysPerFamily);
     return relays;
+  }
+
+  // A caller learns further relays only from one that it has reached, and may have only one address family.
+  // min_count is 1 or 2.
+  void add_missing_families(RelayList& relays, const MeshRegion& home, size_t min_count) const {
+    for (const size_t family_index : {0, 1}) {
+      if (!map_.has_family(family_index)) continue;
+      size_t count = std::ranges::count_if(relays, [&](RelayId id) { return is_live_with_family(id, family_index); });
+      while (count < min_count && add_relay_of_family(relays, home, family_index)) ++count;
+    }
   }
 
  private:
@@ -65,21 +77,32 @@ class RelayLister {
     if (!candidates.empty()) relays.push_back(candidates[combine_hashes(hash_, relays.size()) % candidates.size()]);
   }
 
-  // A caller learns further relays only from one that it has reached, and may have only one address family.
-  void add_missing_family(RelayList& relays, const MeshRegion& home, size_t family_index) const {
-    const auto has_family = [&](RelayId relay) { return map_.get_relay(relay).has_family[family_index]; };
-    const auto is_live_with_family = [&](RelayId relay) { return has_family(relay) && map_.get_relay(relay).live; };
-    if (!map_.has_family(family_index) || std::ranges::any_of(relays, is_live_with_family)) return;
+  // region has relays, and none is live.
+  RelayId choose_unserving_relay(const MeshRegion& region) const {
+    absl::InlinedVector<RelayId, 32> running_relays;
+    for (const RegionRelay& relay : region.relays) {
+      if (relay.is_running) running_relays.push_back(relay.id);
+    }
+    return running_relays.empty() ? region.relays[hash_ % region.relays.size()].id
+                                  : running_relays[hash_ % running_relays.size()];
+  }
+
+  // Returns false if there is no relay to add.
+  bool add_relay_of_family(RelayList& relays, const MeshRegion& home, size_t family_index) const {
+    const auto has_family = [&](RelayId relay) {
+      return map_.find_region_of_relay(relay) && map_.get_relay(relay).has_family[family_index];
+    };
+    const auto is_candidate = [&](RelayId relay) { return has_family(relay) && !relays.contains(relay); };
     std::vector<RelayId> candidates;
     const auto search_region = [&](const MeshRegion& region) {
-      if (candidates.empty()) std::ranges::copy_if(region.live_relays, std::back_inserter(candidates), has_family);
+      if (candidates.empty()) std::ranges::copy_if(region.live_relays, std::back_inserter(candidates), is_candidate);
     };
     search_region(home);
     for (const RegionIndex neighbour : home.neighbours) search_region(regions_[neighbour]);
     std::ranges::for_each(regions_, search_region);
     if (candidates.empty()) {
       // A relay that is down may be restarting.
-      if (std::ranges::any_of(relays, has_family)) return;
+      if (std::ranges::any_of(relays, has_family)) return false;
       for (const MeshRegion& region : regions_) {
         for (const RegionRelay& relay : region.relays) {
           if (relay.has_family[family_index]) candidates.push_back(relay.id);
@@ -87,7 +110,15 @@ class RelayLister {
       }
     }
     if (relays.size() < RelayList::kCapacity) relays.push_back(kNoRelay);
-    relays[relays.size() - 1] = candidates[hash_ % candidates.size()];
+    const size_t last_index = relays.size() - 1;
+    relays[is_live_with_family(relays[last_index], family_index) ? last_index - 1 : last_index] =
+        candidates[hash_ % candidates.size()];
+    return true;
+  }
+
+  bool is_live_with_family(RelayId relay, size_t family_index) const {
+    return map_.find_region_of_relay(relay) && map_.get_relay(relay).live &&
+           map_.get_relay(relay).has_family[family_index];
   }
 
   // A relay that is down or cut off now may be the only one left when the caller needs a spare. Each round takes one
@@ -258,8 +289,11 @@ RelayList replace_unusable_relays(const RegionMap& map, RegionIndex home, const 
   const std::span<const RelayId> usable(relays.begin(),
                                         std::min(relays.size(), uses_turn ? kMaxTurnRelayCount : SIZE_MAX));
   if (uses_turn ? std::ranges::all_of(usable, is_live)
-                : is_live(relays.front()) || std::ranges::any_of(usable, is_serving))
-    return relays;
+                : is_live(relays.front()) || std::ranges::any_of(usable, is_serving)) {
+    RelayList kept_relays = relays;
+    if (!uses_turn) RelayLister(map, hash).add_missing_families(kept_relays, regions[home], 1);
+    return kept_relays;
+  }
   // The relay with the highest hash stays the same while others come and go.
   RelayId primary =
       std::ranges::max(regions[serving].live_relays, {}, [&](RelayId relay) { return combine_hashes(hash, relay); });

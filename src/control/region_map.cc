@@ -100,6 +100,8 @@ void RegionMap::add_relays(Instant now, const Ledger& ledger, const RelayRegistr
     }
     // A relay that has just started or is cut off from the leader does not have its rule.
     relay.is_draining = ledger.get_policy().drains_relay(contact) || (state != nullptr && state->report.draining);
+    relay.is_running = state != nullptr && !state->is_silent(now) &&
+                       (!state->report.draining || ledger.get_policy().drains_relay(contact));
     if (state == nullptr || relay.is_draining || !registry.accepts_callers(now, *state)) continue;
     relay.live = true;
     relay.capacity_callers = state->report.capacity_callers;

@@ -31,6 +31,8 @@ struct RegionRelay {
   std::array<bool, 2> has_family{};
   // The policy drains it, or its last report was of a drain.
   bool is_draining = false;
+  // It reports and is not stopping, whether or not the policy drains it.
+  bool is_running = false;
 };
 
 struct MeshRegion {

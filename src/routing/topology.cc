@@ -145,6 +145,9 @@ std::vector<RelayContact> Topology::list_attachment_candidates(const std::string
   skipped.resize(std::min(skipped.size(), count - chosen.size()));
   chosen.insert(chosen.end(), skipped.begin(), skipped.end());
   std::sort(chosen.begin(), chosen.end());
+  // A call may have no path in time but through its own region, even if the policy drains that.
+  require_ranks(chosen, ranking.size(),
+                [&](size_t rank) { return delays[directory_->nodes[std::get<2>(ranking[rank])].region] < 0; });
   require_ranks(chosen, ranking.size(),
                 [&](size_t rank) { return adverts_[std::get<2>(ranking[rank])]->contact->has_family(uses_ipv4); });
 

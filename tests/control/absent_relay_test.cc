@@ -117,6 +117,38 @@ TEST_F(AbsentRelayTest, LiveCallOfARelayThatThePolicyDrainsOutlastsItsExpiry) {
   EXPECT_TRUE(has_call("one"));
 }
 
+// Standbys list a call for kSessionTimeout after its last copy, and so after the cut-off relay's last report.
+TEST_F(AbsentRelayTest, LiveCallOutlastsAnExpiryAlthoughItsStandbysListedItLast) {
+  for (const char* name : {"live", "moved"})
+    mesh_.get_report(2).active_calls.push_back({execute_request(make_put(name)).record.call_id});
+  for (const RelayId relay : {1, 3}) mesh_.get_report(relay).active_calls = mesh_.get_report(2).active_calls;
+  run_for(10s);
+  mesh_.set_running(2, false);
+  run_for(9s);
+  mesh_.get_report(3).active_calls = {};
+  mesh_.get_report(1).active_calls = {mesh_.get_report(2).active_calls.back()};
+  run_for(12s);
+  mesh_.get_report(1).active_calls = {};
+  wait_for_expiry();
+  wait_for_expiry();
+  ASSERT_FALSE(has_relay(2));
+  EXPECT_TRUE(has_call("live"));
+  EXPECT_FALSE(has_call("moved"));
+}
+
+TEST_F(AbsentRelayTest, LiveCallOutlastsAnExpiryAlthoughAnElectionFollowsThePartition) {
+  mesh_.get_report(2).active_calls = {{execute_request(make_put("live")).record.call_id}};
+  service_->step_down();
+  run_for(10s);
+  mesh_.set_running(2, false);
+  run_for(2s);
+  service_->become_leader(now_);
+  wait_for_expiry();
+  wait_for_expiry();
+  ASSERT_FALSE(has_relay(2));
+  EXPECT_TRUE(has_call("live"));
+}
+
 class HeldCallTest : public AbsentRelayTest {
  protected:
   // Relay 2 had both calls, but one was abandoned before the partition.
@@ -171,6 +203,13 @@ TEST_F(AbsentRelayTest, PlacementFollowsARuleThatTheRelayLacks) {
   change_policy({{PolicyScope::kRegion, "a"}, true});
   EXPECT_THAT(list_primaries("a"), Each(AnyOf(3, 4)));
   EXPECT_EQ(service_->count_live_relays(now_), 2);
+}
+
+TEST_F(AbsentRelayTest, TicketOfADrainedRegionNamesARelayOfItThatRuns) {
+  change_policy({{PolicyScope::kRegion, "a"}, true});
+  mesh_.set_running(1, false);
+  run_for(5s);
+  for (const CallRecord& record : offer_calls(20, "a", "a")) ASSERT_THAT(record.placement, Each(testing::Contains(2)));
 }
 
 TEST_F(AbsentRelayTest, RestartedRelayGetsThePolicyInItsFirstReply) {

@@ -69,6 +69,21 @@ TEST_F(PlacementTest, EachTicketHasARelayOfEachAddressFamily) {
   for (const CallRecord& record : offer_calls(50)) EXPECT_THAT(record.placement, Each(testing::Contains(6)));
 }
 
+TEST_F(PlacementTest, TicketKeepsALiveRelayOfEachAddressFamilyWhenSomeStop) {
+  add_two_regions(6);
+  const std::array<RelayId, 3> ipv6_relays{5, 6, 12};
+  for (const RelayId relay : ipv6_relays)
+    mesh_.get_report(relay).contact.addresses.push_back({*IpAddress::parse_text("2001:db8::6"), relay});
+  start_leader();
+  const std::vector<CallRecord> records = offer_calls(50);
+  for (const CallRecord& record : records)
+    ASSERT_THAT(record.placement, Each(testing::Contains(testing::AnyOfArray(ipv6_relays)).Times(testing::Ge(2))));
+  for (const RelayId relay : {5, 6}) mesh_.set_running(relay, false);
+  run_for(10s);
+  for (const CallRecord& record : records)
+    ASSERT_THAT(execute_request({CallMethod::kGet, record.call_name}).record.placement, Each(testing::Contains(12)));
+}
+
 TEST_F(PlacementTest, TicketHasTheOnlyRelayOfAnAddressFamilyWhileItRestarts) {
   add_two_regions(6);
   mesh_.get_report(6).contact.addresses.push_back({*IpAddress::parse_text("2001:db8::6"), 7000});

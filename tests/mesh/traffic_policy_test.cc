@@ -303,6 +303,38 @@ TEST_F(DrainedSiblingTest, StopInADrainedRegionMovesTheCallToTheSibling) {
   EXPECT_EQ(mesh_.get_relay(2).get_status().primary_caller_count, 2);
 }
 
+// The ticket of a call that is admitted during the drain names one relay of the region.
+TEST(DrainedRegionOfALargeMeshTest, StopMovesTheCallToASiblingThatItsTicketLacks) {
+  constexpr RelayId kRelayCount = 11;
+  std::vector<RelayConfig> configs(kRelayCount, {.self = {.region = "b"}});
+  configs[0].self.region = configs[1].self.region = "a";
+  MemoryMesh mesh(configs);
+  std::set<SocketAddress> far_addresses;
+  for (RelayId id = 3; id <= kRelayCount; ++id) far_addresses.insert(mesh.get_address(id));
+  mesh.filter = [&](MemoryMesh::Datagram& datagram) {
+    const bool is_far = far_addresses.contains(datagram.source) != far_addresses.contains(datagram.destination);
+    datagram.arrival_time += is_far ? 160ms : 5ms;
+    return true;
+  };
+  for (RelayId id = 1; id <= kRelayCount; ++id)
+    mesh.get_relay(id).apply_control_update({.policy = TrafficPolicy{{drain_target({PolicyScope::kRegion, "a"})}}});
+  mesh.run_for(5s);
+  const auto add_caller = [&](ParticipantIndex participant) -> const MemoryMesh::Caller& {
+    Ticket ticket = mesh.issue_ticket(5, participant, {3, 4, 1}, {3, 4, 1});
+    ticket.region = "a";
+    return mesh.add_caller(ticket);
+  };
+  const auto& first = add_caller(0);
+  const auto& second = add_caller(1);
+  mesh.run_for(15s);
+  ASSERT_EQ(mesh.measure_delivery(first, second, 2s)[0], 1);
+  mesh.get_relay(1).begin_drain();
+  const double share = mesh.measure_delivery(first, second, 12s)[0];
+  EXPECT_GT(share, 11.0 / 12);
+  report_expected_failure(share < 1, "K947: a stop in a drained region loses audio before the sibling is found");
+  EXPECT_EQ(mesh.get_relay(2).get_status().primary_caller_count, 2);
+}
+
 TEST_F(DrainedSiblingTest, CallerWithoutAPeerLeavesADrainedRelay) {
   const auto& caller = add_caller(0);
   apply_drain({PolicyScope::kRelay, "relay-1"});

@@ -1,0 +1,16 @@
+# K946: a live call behind a partition was released if its standby had listed it last
+
+**Found by** a model-run test of [K807's fix](K807-live-call-of-an-expired-relay.md). An outage of 200 ms just before the partition made 8 of 8 connected calls get 404 at the relay's expiry.
+
+**Cause.** The hold applied only if the cut-off relay was the last to list the call. A standby lists a call for 10 s after its last copy.
+
+**Fix.** Every node keeps each relay's latest list of calls. A call on the cut-off relay's list is held unless another relay has begun to list it after that relay's last report, or has listed it over 11 s later.
+Since followers keep the lists too, an election just after the partition no longer defeats the hold.
+
+**What failed.** The 11 s alone held the calls that end just after a crash: 603 calls in `RelayReplacementTest`, whose bound is 300.
+
+**Tests.** `AbsentRelayTest.LiveCallOutlastsAnExpiryAlthough*`. Both failed without the fix.
+
+**Cost.** 8 bytes for each call and each listing, and one binary search for each listed call, on every node.
+
+**What remains.** A standby's first copy within about 0.5 s before the partition looks like a move. Such a call is released, and restored when the partition ends.
