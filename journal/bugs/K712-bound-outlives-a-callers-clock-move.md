@@ -37,8 +37,10 @@ A model-run test of the first fix had no late packet in 26 standstills and misco
 | A pause of 1.2 s behind standing queues of 120 ms silenced a long call | Every pause counted as a suspension, and the new sample was compared with the best bounds | It is compared with the last sample, and only after a real suspension | `SuspensionBehindStandingQueuesKeepsTheBounds`, `CallClockTest` |
 | Queues that vary in both directions left 5 of 16 callers under 98% | Three samples underestimate such a link's variation | The threshold also has the fourth longest of 32 distances between samples | `QueuesThatVary*`: 238 of 2,000 seconds had a raised cost, and now 3 |
 
-**What remains.** In 2 of 20,000 random cases, a sender's clock had gained time, and a packet lost the notice of that on a link that was not measured yet. The traced case had one false proof.
-A standstill of under four times the usual change of a link's delays is not found, if it fits within the link's queue. Between a receiver's standstill and its next exchange, the timestamps are those of a queue that has drained. Let the first packets that it reads have waited for *P*
+In 2 of 20,000 random cases, a sender's clock had gained time, and a packet lost the notice of that together with its translation, on a link that was not measured yet. The receiver then applied its retained bound. A relay or a receiver
+now drops such media, which could not have been proven either way. `OvercountedSuspensionOfTheSenderGivesNoFalseBoundOnAnUnmeasuredLink` has a bound that is false by 54 ms without that. A relay of 0.3.0 still forwards such packets.
+
+**What remains.** A standstill of under four times the usual change of a link's delays is not found, if it fits within the link's queue. Between a receiver's standstill and its next exchange, the timestamps are those of a queue that has drained. Let the first packets that it reads have waited for *P*
 in a world with a standstill, and in another let them arrive as a burst, after a queue of *P* has drained. The first of them has the same stamps in both, and in a third world
 without any fault. The property test allows an error of *P* for that time, and no more.
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "clock/offset_interval.h"
-#include "wire/clock_translation.h"
+#include "wire/packet.h"
 
 namespace wovenline {
 
@@ -33,9 +33,12 @@ struct LinkOffset {
     margin += move.get_width();
   }
 
-  // Changes the target of translation from the remote clock to the local one.
-  void translate_to_local(Instant now, std::optional<ClockTranslation>& translation) const {
-    add_to_translation(now, -proven.max, proven.max - trusted.max, translation);
+  // Changes the target of the header's translation from the remote clock to the local one. Returns false for media that
+  // must be dropped: with its translation, it would lose the notice that its receiver's retained bounds are false.
+  [[nodiscard]] bool translate_to_local(Instant now, PacketHeader& header) const {
+    const bool has_notice = header.translation && header.translation->has_rate_error;
+    add_to_translation(now, -proven.max, proven.max - trusted.max, header.translation);
+    return header.translation || !has_notice || header.stream >= Stream::kReport;
   }
   // Changes the target of translation from the local clock to the remote one.
   void translate_to_remote(Instant now, std::optional<ClockTranslation>& translation) const {

@@ -75,6 +75,19 @@ TEST_P(CallerClockErrorTest, SuspensionThatNoLinkSpansEndsTheRetainedBounds) {
   expect_recovery(50ms + std::get<1>(GetParam()) * 1ms);
 }
 
+TEST_F(CallerClockMoveTest, OvercountedSuspensionOfTheSenderGivesNoFalseBoundOnAnUnmeasuredLink) {
+  run_for(6s);
+  stop_caller(call->sender, 2s, 2100ms);
+  run_for(1980ms);
+  // The longer route hides the jump from the receiver, whose exchange with that relay takes 0.5 s.
+  set_link(0, 3, {250ms, 100ms});
+  call->route = {0, 3};
+  call->receiver.access.forward = 500ms;
+  run_for(2s);
+  call->receiver.access.forward = 20ms;
+  expect_recovery(50ms);
+}
+
 TEST_F(CallerClockMoveTest, CorrectlyCountedSuspensionKeepsTheBoundOfACallWithoutCredit) {
   run_for(6s);
   hosts[2].error_bound = hosts[3].error_bound = std::nullopt;

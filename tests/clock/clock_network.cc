@@ -218,10 +218,9 @@ void ClockNetworkTest::send_packet(Call& call, PacketHeader header, Duration sen
 
 void ClockNetworkTest::forward_packet(Call& call, size_t hop_index, PacketHeader header, Duration send_time) {
   const size_t index = header.route[hop_index] - 1;
-  if (hop_index > 0) {
-    lanes_.at({index, header.route[hop_index - 1] - 1})
-        .offset.translate_to_local(hosts[index].clock.read_time(now), header.translation);
-  }
+  if (hop_index > 0 && !lanes_.at({index, header.route[hop_index - 1] - 1})
+                            .offset.translate_to_local(hosts[index].clock.read_time(now), header))
+    return;
   PacketHeaderBuffer buffer;
   header = parse_packet(encode_packet_header(header, buffer)).value().header;
   if (hop_index + 1 == header.route.size()) {
@@ -240,7 +239,7 @@ void ClockNetworkTest::receive_packet(Call& call, PacketHeader header, Duration 
   const Instant local_time = advance_caller_time(call.receiver);
   const CallClock& call_clock = call.receiver.call_clock;
   const AccessClock* clock = find_access_clock(call.receiver, header.route.back() - 1);
-  (clock != nullptr ? clock->get_offset(call_clock) : LinkOffset{}).translate_to_local(local_time, header.translation);
+  if (!(clock != nullptr ? clock->get_offset(call_clock) : LinkOffset{}).translate_to_local(local_time, header)) return;
   call.translation = header.translation;
   const std::optional<Instant> proven_time =
       call.flow_clock.prove_send_time(local_time, header, header.send_time_ms * 1ms, call_clock.move_sum.max);

@@ -301,11 +301,15 @@ TEST(RandomClockFaultTest, StandstillsOfRelaysGiveNoFalseBound) {
   expect_no_case(play_cases(Fault::kRelayStandstill).false_bounds);
 }
 
+TEST(RandomClockFaultTest, PacketThatLosesTheNoticeOfAJumpHasNoFalseBound) {
+  const RandomClockNetwork network(111'683, Fault::kReceiverStandstill);
+  EXPECT_EQ(network.get_false_bound(), 0us) << network.get_history();
+}
+
 // Cases of longer runs that still have a false bound.
 TEST(RandomClockFaultTest, OpenSeedsHaveAFalseBoundOfUnder100Milliseconds) {
   for (const auto& [seed, last_fault] :
-       {std::pair(111'683, Fault::kReceiverStandstill), std::pair(200'663, Fault::kRelayStandstill),
-        std::pair(206'729, Fault::kRelayStandstill)}) {
+       {std::pair(200'663, Fault::kRelayStandstill), std::pair(206'729, Fault::kRelayStandstill)}) {
     const RandomClockNetwork network(seed, last_fault);
     EXPECT_LT(network.get_false_bound(), 100ms);
     report_expected_failure(network.get_false_bound() > 0us, network.get_history());

@@ -115,7 +115,7 @@ void RelayConnection::handle_message(Bytes message) {
     if (!packet) return;
     echo_.record_forwarding(context_.now);
     if (packet->header.stream == Stream::kAudio) path_.audio_time = context_.now;
-    get_clock_offset().translate_to_local(context_.now, packet->header.translation);
+    if (!get_clock_offset().translate_to_local(context_.now, packet->header)) return;
     if (packet->header.stream != Stream::kRelay) listener_.handle_packet(*packet);
   } else if (const std::optional<DownlinkMessage> decoded = decode_message<DownlinkMessage>(message)) {
     if (const auto* state = std::get_if<RelayNotice>(&*decoded)) return handle_state(*state);
