@@ -362,6 +362,37 @@ TEST_F(FalseKernelTest, MajorityThatIsFalseFromItsFirstStartDoesNotOutvoteATrueK
   EXPECT_LE(run_calls(5s), kHealthyCostMs);
 }
 
+TEST_F(FalseKernelTest, ThreeFalseKernelsDoNotOutvoteATrueOneWithoutConfirmation) {
+  add_two_regions(2, 4);
+  set_region_delays(200ms, 20ms);
+  for (const size_t index : {2, 3, 4}) hosts[index].wall_error = -60ms;
+  run_for(3s);
+  run_calls(20s);
+}
+
+// K870
+TEST_P(WallClockErrorTest, OneKernelOfFourThatIsFalseFromItsFirstStartCostsNothingOnSymmetricTrunks) {
+  add_two_regions(4, 4);
+  set_region_delays(220ms, 220ms);
+  hosts[1].wall_error = GetParam();
+  run_for(5s);
+  EXPECT_LE(run_calls(2s), kHealthyCostMs);
+  for (size_t index = 0; index < hosts.size(); ++index)
+    EXPECT_EQ(get_condition(index), index == 1 ? ClockCondition::kContradicted : ClockCondition::kHealthy) << index;
+}
+
+TEST_F(FalseKernelTest, MajorityThatCoversAFalseKernelIsNotReportedAsContradicted) {
+  add_two_regions(3, 2);
+  set_region_delays(220ms, 220ms);
+  hosts[1].wall_error = 100ms;
+  run_for(5s);
+  for (size_t index = 0; index < hosts.size(); ++index)
+    EXPECT_EQ(get_condition(index) == ClockCondition::kContradicted, index == 1) << index;
+  const double cost_ms = run_calls(2s);
+  EXPECT_LE(cost_ms, 100 + kHealthyCostMs);
+  report_expected_failure(cost_ms > kHealthyCostMs, "K870: one false kernel of three costs its region its error");
+}
+
 TEST_F(FalseKernelTest, NewTrunkHasCreditAfterATrueRebootThatMostBaselinesConfirm) {
   add_two_regions(3, 1);
   add_hosts(1);
