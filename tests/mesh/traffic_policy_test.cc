@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
