@@ -42,7 +42,7 @@ Both tests of `LossyAccessLink` fail without the fix.
 The last row above. On 200 new seeds each of the scorecard's five access families, bad windows went from 0.48 to 0.50% and
 breaches from 0 to 1. That scenario has 98.1% of its audio with and without the fix, over 24 other seeds.
 
-## What remains
+## What remained after that fix
 
 The original case still fails, at 85%, and `thin_lossy_access.toml` stays an expected failure. Its slack of 170 ms is one
 round, so a retransmission is rarely in time. Original audio takes 81 kbit/s and a copy of each packet 58, so at most 93% of
@@ -98,3 +98,42 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 - On real processes, a rise from 10 to 45% loss gave 98.8%, against 99.2% before the fix, and one from 5% gave 95.1%,
   against 96.1%.
 - DTX behind real policers of 85 to 170 kbit/s was at most 0.6 points below the earlier code in 11 cases.
+
+## Parity on narrow links (second fix)
+
+All figures are simulated: both callers' links have 40 ms of delay, 15 ms of jitter and 100 ms of queue from 2 s on. Audio takes 85 kbit/s.
+
+The original scenario had 84%, although datagrams could now carry parity. A sweep showed 94% with only 5% of loss.
+
+**Cause.** A log of each repair plan and datagram showed four.
+
+1. The repair policy planned copies while the loss was rising, which the estimate of a thin link does for 8 s. The credit paid for a copy of every fourth packet, which repairs a quarter of the loss.
+   Reports and retransmissions that would be late took copies from the same credit.
+2. Parity stopped whenever two acknowledgements were lost, or the transmission of its own datagrams looked like a queue. Packets without parity are outside the code.
+3. The capacity was 105 to 115 kbit/s. Datagrams that were lost behind the bottleneck did not count, and the last and noisiest sample of each queue stood.
+4. At the onset, the link's own overflow could count as other traffic. It then sent 440 kbit/s of copies for 3 s, because so much loss leaves no consecutive datagrams to refute that.
+
+**Fix.** A narrow link without video spends its credit on parity alone, with a least ratio that keeps every packet covered. The throughput also comes from the gaps between consecutive datagrams,
+and is averaged behind a short queue of audio. A queue that loses 30 points more than the random loss may be the link's own whatever came before.
+
+| Link, loss, trunk: audio in the whole run; from 6 s on, % | Before | After |
+|---|---|---|
+| 135 kbit/s, 5%, 10 ms | 97.5; 97.8 | 99.0; 99.6 |
+| 135 kbit/s, 5%, 60 ms | 94.4; 94.4 | 98.3; 99.1 |
+| 170 kbit/s, 5%, 60 ms | 97.8; 98.2 | 99.0; 99.6 |
+| 135 kbit/s, 12%, 10 ms | 88.9; 88.1 | 93.7; 94.5 |
+| 170 kbit/s, 12%, 60 ms | 91.4; 92.6 | 95.9; 97.9 |
+| 220 kbit/s, 12%, 60 ms | 96.6; 97.8 | 98.6; 99.5 |
+| `thin_lossy_access` | 83.8 | 91.0 |
+
+Alone, on the second row from 6 s on: parity gave 98.0, and the gaps 94.8.
+
+**Test.** `LossyAccessLink.ParityRepairsAudioOnALinkWithoutRoomForCopies`.
+
+**Cost.** Such a link is kept about 90% full, which adds its transmission time to the delay.
+
+**What failed.** The same behind a policer (89 to 83%), and the least ratio on a link without room for it (89 to 60% on 90 kbit/s). Dropping retransmissions that the added delay makes late,
+fewer bare acknowledgements, and rates from only the datagrams that waited gained nothing beyond noise. Rates from the few gaps of an overflow cost calls on a shared link 1.3 points.
+
+**Open.** `thin_lossy_access` stays an expected failure. Given the true capacity, no pulses and the best of five settings, parity reached 94.2% on such a link. The median packet arrives after about 200 ms, and the proof of the deadline
+discards from about 295 ms, so parity has four datagrams, with room for half a symbol each.

@@ -37,6 +37,14 @@ TEST(LossyAccessLink, RiseOfKnownRandomLossLeavesRateForRepair) {
             97.5);
 }
 
+// K106. Neither link holds a copy of each packet beside its other repair.
+TEST(LossyAccessLink, ParityRepairsAudioOnALinkWithoutRoomForCopies) {
+  constexpr std::string_view kThinLink = "capacity_mbit_s = 0.135, queue_ms = 100, loss_percent = 5, jitter_ms = 15";
+  EXPECT_GE(measure_mean_on_time_percent(kThinLink, "delay_ms = 40", /*trunk_delay_ms=*/10), 98);
+  EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.17, queue_ms = 100, loss_percent = 5, jitter_ms = 15"),
+            98.3);
+}
+
 TEST(LossyAccessLink, CopiesOfAudioDoNotOverloadAPolicer) {
   EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.11, queue_ms = 0, loss_percent = 1, jitter_ms = 5"), 90);
 }
@@ -68,6 +76,15 @@ TEST(LossyAccessLink, RandomLossOnEveryHopDoesNotLimitVideo) {
   for (int seed = 1; seed <= 3; ++seed)
     EXPECT_GE(measure_video_on_time_percent(seed, "loss_percent = 12", /*trunk_loss_percent=*/12), 98)
         << "seed " << seed;
+}
+
+// K910. Pulses and key frames fill the queue, but the loss continues while it is empty.
+TEST(LossyAccessLink, RandomLossOnACappedLinkDoesNotLimitVideo) {
+  constexpr std::string_view kLoss = R"({ at_s = 3, action = "set_access", group = "main", loss_percent = 10 })";
+  double sum = 0;
+  for (int seed = 1; seed <= 3; ++seed)
+    sum += measure_video_on_time_percent(seed, "delay_ms = 30, capacity_mbit_s = 0.8, queue_ms = 200", 0, kLoss);
+  EXPECT_GE(sum / 3, 94);
 }
 
 // K866. Such outages resemble both a policer and a limit on packets.

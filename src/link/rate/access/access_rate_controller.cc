@@ -15,6 +15,10 @@ constexpr Duration kRecentRateMemory = 2s;
 // The interval of audio packets, for which the bottleneck may idle.
 constexpr Duration kMaxIdleTime = 20ms;
 
+// Audio alone gives a few datagrams per sample, whose own transmission and jitter can be all of such a delay.
+constexpr Duration kMaxAveragedDelay = 60ms;
+constexpr Duration kCapacityAveragingTime = 500ms;
+
 // Bursts that arrive this many times faster than the capacity show a link that releases batches, as Wi-Fi power saving
 // does. The wait for a batch lowers the measured rate of a pulse by about the second factor.
 constexpr double kMinBatchedRatio = 30;
@@ -54,10 +58,7 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
   recent_rate_ = std::max(recent_rate_ * (1 - measurement.get_step(kRecentRateMemory)), sustained_rate);
   if (const std::optional<DataRate> capacity =
           queue_.classify_queue(measurement, capacity_, get_random_loss_fraction())) {
-    // Behind so short a queue the bottleneck may have idled, so a slightly higher rate that has just passed stands.
-    const bool may_have_idled =
-        recent_rate_ < *capacity * kAudioHeadroom && history.get_standing_delay() < kMaxIdleTime;
-    set_measured_capacity(now, may_have_idled ? std::max(*capacity, recent_rate_) : *capacity);
+    set_measured_capacity(now, filter_capacity(measurement, *capacity));
     limiter_.record_capacity(now, *capacity);
   }
   update_ceilings(measurement);
@@ -74,6 +75,15 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
   // A pulse is too short for its queue to stand.
   if (prober_.finish_pulse(now, feedback.send_time, capacity_))
     is_limited_ = is_limited_ || history.get_queue_delay() > kMaxIdleTime + 3 * history.get_jitter();
+}
+
+DataRate AccessRateController::filter_capacity(const AccessMeasurement& measurement, DataRate sample) const {
+  const Duration delay = measurement.history.get_standing_delay();
+  if (is_limited_ && !measurement.demand.has_video() && delay < kMaxAveragedDelay &&
+      std::max(sample, capacity_) < std::min(sample, capacity_) * kMinFallRatio)
+    return capacity_ + (sample - capacity_) * measurement.get_step(kCapacityAveragingTime);
+  // Behind so short a queue the bottleneck may have idled, so a slightly higher rate that has just passed stands.
+  return recent_rate_ < sample * kAudioHeadroom && delay < kMaxIdleTime ? std::max(sample, recent_rate_) : sample;
 }
 
 void AccessRateController::update_ceilings(const AccessMeasurement& measurement) {

@@ -47,6 +47,7 @@ class AccessRateController {
   double get_random_loss_fraction() const { return limiter_.get_random_loss_fraction(); }
 
  private:
+  DataRate filter_capacity(const AccessMeasurement& measurement, DataRate sample) const;
   void update_ceilings(const AccessMeasurement& measurement);
   DataRate get_ceiling() const { return std::min(ceiling_.get_rate(), fade_ceiling_.get_rate()); }
   void set_measured_capacity(Instant now, DataRate capacity);

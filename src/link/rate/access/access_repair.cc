@@ -46,6 +46,29 @@ constexpr double kDatagramHeaderBytes = 55;
 // The transmission time of an audio datagram on two minimal links, which a retransmission needs beyond its round.
 constexpr Duration kMinimalRetransmissionMargin = 25ms;
 
+// A narrow link without video repairs by parity alone from this loss on, if it has room for the second ratio, and
+// while a message has fewer than this many rounds left.
+constexpr double kMinNarrowParityLoss = 0.005;
+constexpr double kMinAffordableParityRatio = 0.125;
+constexpr double kMaxParityRoundCount = 1.5;
+// The estimate of the loss lags by seconds on such a link. The minimum keeps every packet in the code, since one
+// pause of the parity would leave all losses of its window unrecovered.
+constexpr double kParityRatioPerLoss = 20;
+constexpr double kMinParityRatio = 0.25;
+constexpr double kMaxParityRatio = 1.5;
+constexpr Duration kMinParityWindow = 60ms;
+// The delay of a datagram with parity includes about this much of its own transmission.
+constexpr Duration kParityDatagramTime = 20ms;
+// A relay forwards only the header of a late packet.
+constexpr size_t kMaxHeaderOnlySize = 40;
+
+// Larger datagrams would overflow the bucket of a policer.
+bool has_room_for_parity_only(const AccessDemand& demand, const AccessRepair::Conditions& conditions) {
+  return conditions.last_mile.is_narrow() && demand.carried_video_rate == DataRate() && !conditions.is_policed &&
+         conditions.last_mile.get_capacity().value_or(DataRate()) * kRedundancyUtilization >
+             demand.essential_rate + demand.audio_rate * kMinAffordableParityRatio;
+}
+
 }  // namespace
 
 void AccessRepair::finish_rate_interval(Duration elapsed, DataRate send_rate) {
@@ -60,9 +83,12 @@ void AccessRepair::finish_rate_interval(Duration elapsed, DataRate send_rate) {
 void AccessRepair::update_decision(const LinkSummary& summary, const AccessDemand& demand, const Conditions& conditions,
                                    LinkDecision& decision) {
   const bool may_be_outage = summary.timeout_count <= kMaxOutageRepeatCount;
-  is_feedback_overdue_ =
-      !conditions.is_standby &&
-      conditions.lateness > (may_be_outage && repair_.expects_outages() ? kMaxOutageTime : kOverdueMargin);
+  prefers_parity_ =
+      has_room_for_parity_only(demand, conditions) && summary.loss.get_recent_loss_fraction() >= kMinNarrowParityLoss;
+  // The few datagrams of audio alone leave a silence like that of an outage when two in a row are lost.
+  const bool expects_silence = repair_.expects_outages() || prefers_parity_;
+  is_feedback_overdue_ = !conditions.is_standby &&
+                         conditions.lateness > (may_be_outage && expects_silence ? kMaxOutageTime : kOverdueMargin);
   has_spare_rate_ =
       !conditions.is_standby && !is_feedback_overdue_ && conditions.last_mile.get_spare_rate() >= kMinSpareRepairRate;
   is_minimal_ = conditions.last_mile.is_minimal();
@@ -102,7 +128,8 @@ void AccessRepair::refill_credit(Instant now, const AccessDemand& demand, const 
     if (!repair_.has_had_outages() && demand.carried_video_rate > DataRate()) credit_bytes_ = 0;
   }
   if (last_mile.is_narrow()) {
-    const Duration margin = kMaxRedundancyDelay - last_mile.get_queue_delay();
+    const Duration margin =
+        kMaxRedundancyDelay - last_mile.get_queue_delay() + (prefers_parity_ ? kParityDatagramTime : 0ms);
     credit_rate_ = credit_rate_ *
                    std::clamp(to_seconds(margin) / to_seconds(kMaxRedundancyDelay - kMaxFullRedundancyDelay), 0.0, 1.0);
   }
@@ -114,6 +141,9 @@ void AccessRepair::refill_credit(Instant now, const AccessDemand& demand, const 
 double AccessRepair::get_max_credit() const {
   return std::max(credit_rate_.get_bytes_in(kCreditTime), kMinCreditBytes);
 }
+
+// Parity falls with the credit, so that it is steady on a link that cannot afford all of it.
+double AccessRepair::get_credit_share() const { return std::clamp(2 * credit_bytes_ / get_max_credit(), 0.0, 1.0); }
 
 void AccessRepair::set_repair_conditions(const LinkSummary& summary, const AccessDemand& demand,
                                          const Conditions& conditions, LinkDecision& decision) {
@@ -146,6 +176,18 @@ void AccessRepair::set_repair_conditions(const LinkSummary& summary, const Acces
       repair.loss_fraction < tuning_.max_splitting_loss_fraction || repair_.is_parity_dominant(summary.send_rate);
 }
 
+// A copy of every second packet repairs half of the loss, and the same bytes as parity most of it.
+RepairPlan AccessRepair::plan_narrow_parity(const RepairRequest& request) {
+  if (request.is_retransmission || request.is_report || request.size <= kMaxHeaderOnlySize) return {};
+  const RepairConditions& conditions = repair_.get_conditions();
+  const double max_ratio = std::min(
+      {conditions.audio_loss_fraction * kParityRatioPerLoss, conditions.max_audio_redundancy, kMaxParityRatio});
+  const double ratio = std::max(max_ratio * get_credit_share(), kMinParityRatio);
+  credit_bytes_ = std::max(credit_bytes_ - static_cast<double>(request.size) * ratio, 0.0);
+  return {.audio_parity_ratio = static_cast<float>(ratio),
+          .audio_parity_window = std::max(request.slack - added_round_trip_time_, kMinParityWindow)};
+}
+
 RepairPlan AccessRepair::plan_transmission(const RepairRequest& original_request, AccessDemandMeter& demand_meter) {
   RepairRequest request = original_request;
   // The other caller's link may have a queue as well.
@@ -153,11 +195,16 @@ RepairPlan AccessRepair::plan_transmission(const RepairRequest& original_request
   RepairPlan plan = repair_.plan_transmission(request);
   const bool is_audio = request.traffic_class == TrafficClass::kAudio;
   if (request.is_duplicate || (!is_audio && !has_spare_rate_)) plan.copy_count = 0;
+  if (is_audio && prefers_parity_ && request.allows_inline_parity && !request.is_duplicate &&
+      (plan.copy_count > 0 || plan.audio_parity_ratio > 0) &&
+      request.slack < repair_.get_conditions().round_duration * kMaxParityRoundCount) {
+    demand_meter.record_redundancy(static_cast<double>(request.size) * (plan.copy_count + plan.audio_parity_ratio));
+    return plan_narrow_parity(original_request);
+  }
   if (plan.audio_parity_ratio > 0) {
     const auto size = static_cast<double>(request.size);
     demand_meter.record_redundancy(size * plan.audio_parity_ratio);
-    // The ratio falls with the credit, so that it is steady on a link that cannot afford all of it.
-    plan.audio_parity_ratio *= static_cast<float>(std::clamp(2 * credit_bytes_ / get_max_credit(), 0.0, 1.0));
+    plan.audio_parity_ratio *= static_cast<float>(get_credit_share());
     credit_bytes_ -= size * plan.audio_parity_ratio;
   }
   if (plan.copy_count == 0) return plan;

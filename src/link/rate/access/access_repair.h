@@ -40,6 +40,8 @@ class AccessRepair {
  private:
   void refill_credit(Instant now, const AccessDemand& demand, const LastMile& last_mile, const RateDecision& rate);
   double get_max_credit() const;
+  double get_credit_share() const;
+  RepairPlan plan_narrow_parity(const RepairRequest& request);
   void set_repair_conditions(const LinkSummary& summary, const AccessDemand& demand, const Conditions& conditions,
                              LinkDecision& decision);
 
@@ -57,6 +59,8 @@ class AccessRepair {
   bool is_feedback_overdue_ = false;
   bool has_spare_rate_ = false;
   bool is_minimal_ = false;
+  // The link is narrow and lossy, and carries no video.
+  bool prefers_parity_ = false;
   bool is_relay_busy_ = false;
 };
 

@@ -48,6 +48,8 @@ constexpr double kFirstRoundGain = 0.9;
 constexpr double kLaterRoundGain = 0.65;
 // These reduce the rate to a quarter.
 constexpr int kMaxLaterRoundCount = 3;
+// A signal and two rounds.
+constexpr Duration kCapacityMemory = 3s;
 constexpr int kMinRoundSampleCount = 14;
 constexpr double kMaxRoundSampleCount = 40;
 // Between the two predictions. It is under a half because the run that raised the signal was selected for its loss.
@@ -137,6 +139,7 @@ void OverloadLimiter::discard_pending_loss(Instant now) {
 }
 
 void OverloadLimiter::record_capacity(Instant now, DataRate capacity) {
+  capacity_time_ = now;
   if (test_ && capacity < test_->rate * kFirstRoundGain) test_.reset();
   if (!test_) discard_pending_loss(now);
 }
@@ -277,12 +280,15 @@ void OverloadLimiter::evaluate_loss_round(Test& test, const AccessMeasurement& m
       std::max(1 - test.reference.get_delivery_rate() / run_.get_send_rate(), random_loss_fraction_);
   const double threshold = std::lerp(bottleneck_loss, former_loss, kVerdictThreshold);
   const bool has_queue = test.signal == Signal::kLossBehindQueue;
+  // A bottleneck that has queued the link's own datagrams drops none while that queue is empty.
+  const bool has_drained_own_queue = !measurement.span && measurement.now - capacity_time_ < kCapacityMemory;
   if (loss_fraction <= threshold) {
     if (loss_fraction > std::lerp(bottleneck_loss, threshold, run_.sample_count / kMaxRoundSampleCount)) return;
     // Loss that has outlasted a reduction and then ends was probably a burst. If it returns, it was not.
     const bool was_burst = !test.is_first_round && !has_queue && measurement.now - overflow_time_ >= kOverflowMemory;
     set_limit(measurement.now, was_burst ? limit_ : test.rate);
-  } else if (test.remaining_round_count-- > 0 && (has_queue || loss_fraction > kMaxPlausibleRandomLoss)) {
+  } else if (test.remaining_round_count-- > 0 &&
+             ((has_queue && !has_drained_own_queue) || loss_fraction > kMaxPlausibleRandomLoss)) {
     test.is_first_round = false;
     start_round(test, measurement, kLaterRoundGain);
   } else {

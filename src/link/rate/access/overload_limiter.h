@@ -99,6 +99,8 @@ class OverloadLimiter {
   std::optional<Test> test_;
   std::optional<DataRate> limit_;
   Instant min_send_time_ = kDistantPast;
+  // When a queue last measured the capacity.
+  Instant capacity_time_ = kDistantPast;
   Instant loss_time_ = kDistantPast;
   Instant burst_loss_time_ = kDistantPast;
   Instant overflow_time_ = kDistantPast;
