@@ -80,9 +80,6 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
         std::tuple("tests/independent/reproductions/trunk_beside_tcp.toml", 7, 5),
         std::tuple(
-            "tests/simulated_system/failover_scenarios/unconfirmed_copies_end_early_behind_a_shedding_trunk.toml", 2,
-            8),
-        std::tuple(
             "tests/simulated_system/failover_scenarios/move_from_a_lossy_path_to_a_narrow_one_loses_no_audio.toml", 19,
             150)),
     [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });

@@ -11,6 +11,7 @@ constexpr Duration kSuspectHeartbeatLifetime = 100ms;
 // The first hellos follow each other quickly, because a failover may be waiting for them: at 15% loss each way, six in
 // a row fail once in 2,000 dials. Later ones back off.
 constexpr Duration kMinHelloInterval = 80ms;
+constexpr int kFastHelloCount = 6;
 constexpr int kFastDormantHelloCount = 4;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
@@ -373,8 +374,11 @@ void RelayConnection::send_hello(DatagramSink& sink) {
   // The repeated hellos of a search alone would fill a narrow link, or the queue of a stalled radio.
   const bool lacks_room =
       !primary_ && (get_last_mile().is_narrow() || network_.silence.get_usual_silence(context_.now) > kMinStallSilence);
+  // Further hellos to another region wait for the end of a cut, and would reach the link together with all calls'
+  // audio.
+  const bool is_region_cut = path_.is_remote && !primary_ && hello_count_ >= kFastHelloCount;
   // TCP repeats a hello itself, so another is needed only if the connection has failed.
-  const Duration interval = std::clamp(get_outage_duration() / 5,
+  const Duration interval = std::clamp(get_outage_duration() / (is_region_cut ? 1 : 5),
                                        kMinHelloInterval * (lacks_room   ? 4
                                                             : uses_tls() ? 2
                                                                          : 1),
