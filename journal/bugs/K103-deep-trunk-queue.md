@@ -56,6 +56,26 @@ On 96 seeds, the mean of the longest gaps fell from 1,227 to 1,193 ms, and seed 
 400 random scenarios with CPU faults had two breaches, which the earlier code has too. Batches of 30 ms and fewer control datagrams behind the queue gained 80 ms there,
 and nothing in `deep_trunk_queue`, and were not kept.
 
+## Batches that did not happen, and replays
+
+A trace of each datagram showed that stalled lanes sent one per audio packet. While video waited, the link flushed every millisecond, which took the audio along. That is why longer batches had gained nothing.
+Now waiting video causes no flush, and behind a growing queue a thin lane fills its datagram for up to 60 ms, or a quarter of a packet's slack. Suspect lanes also replayed their audio into the same queue, which [K865](K865-short-cut-of-a-narrow-link.md) ended.
+
+| The original case, 8 to 12 seeds, each row with those above | Mean of the longest gap, ms |
+|---|---|
+| Before | 1,499 |
+| Batches of 60 ms alone, not kept in the rows below | 1,440 to 1,480 |
+| No flush for waiting video | 1,402 |
+| Batches of up to 60 ms | 1,103 |
+| No replay behind a known queue | 1,058 |
+| Nor while the region pair is only overdue | 914 |
+| Not kept: suspicion after 800 ms, not 450; batches of 100 ms | No gain; 100 ms longer |
+
+On seeds 101 to 112, the mean fell from 1,399 to 893 ms, and the seeds over 1 s from 10 to 2. `deep_trunk_queue` has one busy lane, and gained 65 ms. `DeepTrunkQueueTest` has stricter bounds, which the figures before the fix miss.
+The cost is up to 45 ms more delay in the healthy direction of a one-way fall, while the queue grows.
+
+**No protocol can keep 98% here.** The queue of `known_breaches.py deep_trunk_queue` fills in 33 ms, a fifth of a round trip. It must fall by 240 ms before audio is in time again, even if nothing more is sent. That is 12 packets, and a window may miss 5.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

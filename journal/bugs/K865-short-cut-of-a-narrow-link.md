@@ -1,4 +1,4 @@
-# K865: a short cut of a narrow link costs more audio than on 0.2.1 (open)
+# K865: a short cut of a narrow link costs more audio than on 0.2.1
 
 All figures are simulated, on `short_cut_of_a_narrow_link`, which is the expected failure. [Earlier attempts](../expected-failures-trunks.md#a-short-cut-of-a-narrow-link) describe the cause.
 
@@ -22,3 +22,35 @@ gained 0.25 points over the whole run, of the 2.1 that cb43185 is ahead. Without
 because two or three lanes each retransmit a packet that was replayed from one to the other.
 
 Not tried: one owner for the retransmission of a replayed packet among a relay's lanes, together with a paced backlog.
+
+## The fix
+
+A trace of each message by lane showed four causes.
+
+1. A suspect lane replayed its audio to a sibling lane of the same region pair, which replayed it to a third. Each kept repeating and retransmitting it. Now a lane replays nothing over its own pair while that pair is overdue towards several relays.
+2. Once all lanes were suspect, new audio went only to the receiver's standby in the sender's region. Its link crosses the same cut, and has no final repeats. This is why every earlier attempt at one owner raised the bad windows of `short_cuts`. Now the suspect lane keeps that audio.
+3. A stalled lane probed every 100 ms, although a cut ends only with a probe's answer. It now slows its probes only behind a queue.
+4. The controller often missed the outage, because an idle lane that takes over audio first reports old samples. It then tested at 2.5 times the replayed audio, measured a third of the capacity, and shed calls. Samples now count by their send time.
+
+| Seeds from 101, before; after | Audio, % | Mean; longest gap, ms |
+|---|---|---|
+| `short_cut_of_a_narrow_link`, 12 seeds, in the 2 s from the cut | 78.4; 82.0 | 440; 602, and 361; 404 |
+| Four cuts behind a policer, 6 seeds | 93.3; 94.4 | 473; 559, and 368; 405 |
+| `short_cuts`, 6 seeds | 98.9; 99.0, with 11.7; 0% of bad windows | 328; 334, and 324; 328 |
+
+Without the fourth change, the other three gave gaps over 1 s behind the policer on 1 of 5 seeds. Without the third, the narrow link had half a point less.
+
+| Not kept, on 8 to 12 other seeds | The narrow link, % |
+|---|---|
+| The fix, on those seeds | 81.5 to 82 |
+| The detour takes the packet over, and the first lane forgets it | 82.9, but replays still fill a deep queue |
+| A standby drops its backlog once its link to the caller is suspect | 82 |
+| Final repeats on lanes that are not suspect yet | 82 |
+| No standby delivers at all, as a bound; and no final repeats | 85.6; 88 |
+
+The callers' probes and heartbeats to the other region take a third of that link for 0.3 s. So the scenario stays an expected failure of K107, at the level of 0.2.1.
+
+**Tests.** `ShortCut.RecoveryDoesNotKeepANarrowLinkOverloaded` restores the system test that was deleted, with a stricter bound. `ShortCut.RepeatedCuts*` replace the expected failure `short_cuts_behind_a_policer`.
+The figures before the fix miss the bounds of the first two.
+
+**Cost.** If two relays of one region fail at once and no third region offers a detour, the trunks no longer replay the audio in flight to a third relay there. The copy for the standby and the senders' replays remain.

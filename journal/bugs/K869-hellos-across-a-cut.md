@@ -10,6 +10,6 @@ The first six cover random loss. Later ones only poll a cut link, whose end the 
 **Fix.** After six hellos, a dial to a remote relay that is not the primary doubles its interval, up to 2 s. The mean is 2.86, and none of 24 seeds misses the bound.
 Half the dial's age from the start gave 2.87, and only two fast hellos in a second dial 2.85. The rest of the difference to cb43185 was not traced.
 
-**Test.** `ShortCut.RecoveryBehindACutKeepsItsBoundOnBytesOnFurtherSeeds`. Half of its seeds missed the bound before.
+**Test.** `ShortCut.RecoveryBehindACutKeepsItsBoundOnBytesOnFurtherSeeds`. Before the fix, four of the seeds 1 to 8 missed the bound.
 
 **Cost.** A standby in another region attaches up to about 0.8 s later after a cut ends.

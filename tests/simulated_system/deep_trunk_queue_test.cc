@@ -20,9 +20,10 @@ events = [{ at_s = 3, action = "set_link", between = ["a", "b"], capacity_mbit_s
     gaps_ms.push_back(Simulation(parse_scenario(text, "test.toml"), 1).finish_run().at("audio").at("max_gap_ms"));
   }
   std::ranges::sort(gaps_ms);
-  EXPECT_LT(gaps_ms[gaps_ms.size() / 2], 1800);
+  // Replays over the other trunks, and one datagram per audio packet, give a median of about 1,500 ms.
+  EXPECT_LT(gaps_ms[gaps_ms.size() / 2], 1100);
   // A search that outlasts the notice of the queue keeps it full for longer.
-  EXPECT_LT(gaps_ms.back(), 2400);
+  EXPECT_LT(gaps_ms.back(), 1800);
 }
 
 }  // namespace

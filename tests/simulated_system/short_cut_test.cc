@@ -22,6 +22,66 @@ events = [{ at_s = 2.5, until_s = 2.8, action = "cut_link", between = ["a", "b"]
   EXPECT_LE(audio["offered"].get<int64_t>() - audio["delivered"].get<int64_t>(), kFlowCount * 5 / 2);
 }
 
+// Plays a scenario of tests/known_issues, whose own bound no release has met, and returns the report of each seed.
+std::vector<Json> simulate_known_issue(const std::string& name, uint64_t seed_count) {
+  std::vector<Json> reports;
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    const Scenario scenario = load_scenario(WOVENLINE_SOURCE_DIR "/tests/known_issues/scenarios/" + name, seed);
+    reports.push_back(Simulation(scenario, 1).finish_run());
+  }
+  return reports;
+}
+
+// K865. Release 0.2.1 has 82% and a mean gap of 354 ms, and 0.3.0 has 75% and 476 ms.
+TEST(ShortCut, RecoveryDoesNotKeepANarrowLinkOverloaded) {
+  constexpr int kSeedCount = 16;
+  double mean_percent = 0;
+  double mean_gap_ms = 0;
+  for (const Json& report : simulate_known_issue("short_cut_of_a_narrow_link.toml", kSeedCount)) {
+    mean_percent += report["windows"]["after"]["audio"]["on_time_percent"].get<double>() / kSeedCount;
+    mean_gap_ms += report["audio"]["max_gap_ms"].get<double>() / kSeedCount;
+  }
+  EXPECT_GE(mean_percent, 79.5);
+  EXPECT_LE(mean_gap_ms, 420);
+}
+
+// K107. The proof of the deadline leaves 270 ms, so each cut of 300 ms costs a flow 1.5 packets.
+TEST(ShortCut, RepeatedCutsCostLittleMoreThanTheDeadlineForces) {
+  constexpr int kSeedCount = 4;
+  double mean_percent = 0;
+  for (const Json& report : simulate_known_issue("short_cuts.toml", kSeedCount))
+    mean_percent += report["audio"]["bad_window_percent"].get<double>() / kSeedCount;
+  EXPECT_LE(mean_percent, 5);
+}
+
+// K107. A capacity that is measured beside the recovery's own traffic would shed audio.
+TEST(ShortCut, RepeatedCutsBehindAPolicerShedNoAudio) {
+  constexpr std::string_view kScenario = R"(seed = {}
+duration_s = 11
+regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
+links = [{{ between = ["a", "b"], delay_ms = 40, capacity_mbit_s = 3, queue_ms = 0 }}]
+calls = [{{ from = "a", to = "b", name = "main", count = 20, video_kbit_s = [], access = {{ delay_ms = 20 }} }}]
+events = [{{ at_s = 2.5, until_s = 2.8, action = "cut_link", between = ["a", "b"] }},
+          {{ at_s = 4.8, until_s = 5.1, action = "cut_link", between = ["a", "b"] }},
+          {{ at_s = 6.4, until_s = 6.7, action = "cut_link", between = ["a", "b"] }},
+          {{ at_s = 7.2, until_s = 7.5, action = "cut_link", between = ["a", "b"] }}]
+)";
+  for (int seed = 1; seed <= 6; ++seed) {
+    const Json report = Simulation(parse_scenario(fmt::format(kScenario, seed), "test.toml"), 1).finish_run();
+    EXPECT_LT(report["audio"]["max_gap_ms"].get<double>(), 600) << "seed " << seed;
+  }
+}
+
+// K869.
+TEST(ShortCut, RecoveryBehindACutKeepsItsBoundOnBytesOnFurtherSeeds) {
+  constexpr const char* kPath = WOVENLINE_SOURCE_DIR
+      "/tests/simulated_system/failover_scenarios/unconfirmed_copies_end_early_behind_a_shedding_trunk.toml";
+  for (uint64_t seed = 2; seed <= 9; ++seed) {
+    const Json report = Simulation(load_scenario(kPath, seed), 1).finish_run();
+    EXPECT_LE(report["wire"]["access_bytes_per_payload_byte"].get<double>(), 2.92) << "seed " << seed;
+  }
+}
+
 TEST(ShortCut, DoesNotDelayTheBypassOfATrunkThatIsReallyNarrow) {
   const Scenario scenario = parse_scenario(R"(duration_s = 11
 regions = [{ name = "a", relays = 1 }, { name = "b", relays = 1 }]

@@ -75,8 +75,10 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   const DataRate media_rate =
       audio_rate + load.offered.get_rate_below(kNoPriorityLimit) - load.offered.get_rate_below(kAllAudioLimit);
   const DataRate media_cost = media_rate * get_repair_cost_factor(estimator_.get_path_loss()) + load.overhead;
+  // An idle lane that takes over audio first reports what it sent long before.
+  const SampleRange recent{now - kMinOutageDuration, now - kMinOutageDuration - load.round_trip_time};
   if (!load.overdue_relays.empty() && allocation_.ack_delay <= AckDelayState::kOverdue &&
-      pool_.sum_delivery({now - kMinOutageDuration}).datagram_count == 0)
+      pool_.sum_delivery(recent).datagram_count == 0)
     outage_time_ = now;
   estimator_.update_estimate(now, pool_,
                              {get_admitted_audio_rate(load), media_cost, load.round_trip_time, follows_outage(now)});

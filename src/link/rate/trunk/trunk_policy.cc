@@ -26,6 +26,7 @@ constexpr Duration kOverdueLagPerLoss = 300ms;
 constexpr Duration kMaxOutageLag = 200ms;
 // A stalled lane sends little but its audio, in full datagrams, so that a queue drains before it can be measured.
 constexpr Duration kStalledBatchDelay = 15ms;
+constexpr Duration kMaxStalledBatchDelay = 60ms;
 constexpr Duration kSlowProbeInterval = 100ms;
 constexpr Duration kStalledControlInterval = 250ms;
 // One late acknowledgement may precede a cut by chance. A queue is seen to grow within this time.
@@ -262,14 +263,22 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
       is_recovering_ || holds_excess_audio() || decision.priority_limit < kOriginalAudioLimit;
 }
 
+// On a thin lane, the headers of one datagram per audio packet would halve the rate at which a queue drains.
+Duration TrunkPolicy::choose_stalled_batch_delay() const {
+  if (allocation_.ack_delay != AckDelayState::kGrowing) return kStalledBatchDelay;
+  const Duration fill_time = std::max(reporter_.get_audio_rate(), kMinLaneRate).get_time_for(PathMtu::kMaxPacketSize);
+  return std::clamp(fill_time, kStalledBatchDelay, kMaxStalledBatchDelay);
+}
+
 void TrunkPolicy::decide_stall(RateDecision& decision) const {
   decision.max_unacknowledged_time = -1us;
   // A policer or a full queue drops the tail of each batch.
-  if (!allocation_.is_policed && !allocation_.expects_overflow) decision.batch_delay = kStalledBatchDelay;
+  if (!allocation_.is_policed && !allocation_.expects_overflow) decision.batch_delay = choose_stalled_batch_delay();
   decision.control_waits_for_audio = true;
-  decision.min_probe_interval = kSlowProbeInterval;
+  // The end of a cut is known only from the answer to a probe.
   if (allocation_.ack_delay == AckDelayState::kOverdue) return;
   // It is no cut. Failover would only send the audio again through the same queue.
+  decision.min_probe_interval = kSlowProbeInterval;
   decision.control_interval = kStalledControlInterval;
   decision.queue_delay = std::max(
       decision.queue_delay, allocation_.ack_delay == AckDelayState::kGrowing ? kMaxQueueDelay : kLateSuspicionDelay);

@@ -40,6 +40,7 @@ class TrunkPolicy : public LinkPolicy {
   bool holds_excess_audio() const;
   double get_audio_headroom() const;
   void decide_rate(const LinkSummary& summary, RateDecision& decision) const;
+  Duration choose_stalled_batch_delay() const;
   void decide_stall(RateDecision& decision) const;
   void decide_pacing(const LinkSummary& summary, RateDecision& decision) const;
   void update_repair_conditions(const LinkSummary& summary, const RateDecision& rate);
