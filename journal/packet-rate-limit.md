@@ -1,5 +1,7 @@
 # A host's limit on packets per second (K272)
 
+[K272](bugs/K272-packet-limit-found-late.md) has the present rules.
+
 ## The problem
 
 The known case limits one of two sibling relays. It passed before this change (real, one run; simulated, 3 of 4 seeds), because callers leave that relay.

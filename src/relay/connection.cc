@@ -67,14 +67,12 @@ void Connection::handle_message(Bytes message) {
 
 LinkLossCounts Connection::take_loss_counts() {
   // More than heartbeats and idle probes.
-  constexpr uint64_t kMinActiveCount = 20;
-  const LinkStatistics statistics = link_.get_statistics();
-  const uint64_t lost_count = statistics.lost_datagrams - std::exchange(taken_lost_count_, statistics.lost_datagrams);
-  const uint64_t total_count = lost_count + statistics.delivered_datagrams -
-                               std::exchange(taken_delivered_count_, statistics.delivered_datagrams);
-  // A limit with long windows causes outages, in which a link sends little. A stall causes them too, but no loss.
-  const bool had_outage = std::exchange(has_been_suspect_, false) && lost_count > 0;
-  const bool is_lossy = had_outage || lost_count >= kMinHostLossFraction * total_count;
+  constexpr uint64_t kMinActiveCount = 5;
+  const DatagramCounts counts = link_.get_datagram_counts()[0];
+  const DatagramCounts previous = std::exchange(taken_counts_, counts);
+  const uint64_t total_count = counts.total - previous.total;
+  const uint64_t lost_count = total_count - std::min(counts.delivered - previous.delivered, total_count);
+  const bool is_lossy = lost_count >= kMinHostLossFraction * total_count;
   if (total_count < kMinActiveCount) return {};
   return {.active_count = 1,
           .lossy_count = is_lossy ? 1U : 0U,

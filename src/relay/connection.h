@@ -95,11 +95,9 @@ class Connection : protected MessageHandler {
   bool had_overload_ = false;
   // Whether ConnectionTable has it in its list to poll.
   bool marked_ = false;
+  // At the last take_loss_counts.
+  DatagramCounts taken_counts_;
   // For a closed connection, when it is destroyed.
-  // These three are for take_loss_counts.
-  bool has_been_suspect_ = false;
-  uint64_t taken_delivered_count_ = 0;
-  uint64_t taken_lost_count_ = 0;
   Instant maintenance_time_;
   // In the timers of ConnectionTable.
   uint32_t slot_index_ = 0;

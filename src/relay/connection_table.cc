@@ -163,7 +163,6 @@ void ConnectionTable::poll_connection(Connection& connection, DatagramSink& sink
   connection.marked_ = false;
   if (connection.link_.is_suspect() != connection.was_suspect_) {
     connection.was_suspect_ = !connection.was_suspect_;
-    connection.has_been_suspect_ |= connection.was_suspect_;
     if (!connection.closed_) connection.handle_suspicion_change();
   }
   timers_.set_timeout(connection.slot_index_, connection.get_next_timeout());

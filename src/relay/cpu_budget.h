@@ -49,8 +49,8 @@ class CpuBudget {
   bool allows_rank_changes() const { return !service_.pairs_audio && socket_delay_ < kMinBacklogDelay; }
   // Smoothed over about half a second, or 1 while the service is reduced.
   double get_load() const { return is_shedding() || host_limit_ < kNoPriorityLimit ? 1 : load_; }
-  // The load leaves no room for redundancy that only shortens the playout delay.
-  bool is_busy() const { return is_busy_; }
+  // The load, or the host's limit on packets, leaves no room for redundancy that only shortens the playout delay.
+  bool is_busy() const { return is_busy_ || host_limit_ < kNoPriorityLimit; }
   // Audio is shed or late because of this worker, so its callers should not take silence for a failure.
   bool is_overloaded(Instant now) const;
   PassPacing get_pacing() const;

@@ -155,11 +155,7 @@ Priority StatusBoard::publish_host_sample(Instant now, size_t worker_index, cons
   host_samples_[worker_index] = sample;
   if (worker_index == 0) {
     HostSample total;
-    for (const HostSample& part : host_samples_) {
-      total.receive_rate += part.receive_rate;
-      total.callers.add_counts(part.callers);
-      total.trunks.add_counts(part.trunks);
-    }
+    for (const HostSample& part : host_samples_) total.add_sample(part);
     packet_rate_.record_sample(now, total);
   }
   return packet_rate_.get_limit();

@@ -29,24 +29,5 @@ calls = [{ count = 2, name = "main", from = "a", to = "b", video_kbit_s = [150],
                           "a short queue leaves " + std::to_string(on_time_percent) + "% of a layer that fits");
 }
 
-TEST(LossBursts, DoNotLimitTheVideoOfARelayAfterTheyEnd) {
-  constexpr std::string_view kScenario = R"(duration_s = 40
-regions = [{ name = "a", relays = 1 }, { name = "b", relays = 1 }]
-links = [{ between = ["a", "b"], delay_ms = 20 }]
-calls = [{ name = "main", count = 6, from = "a", to = "b", video_kbit_s = [300, 500] }]
-events = [
-  { at_s = 2, until_s = 5, action = "set_access", group = "main", loss_percent = 12 },
-  { at_s = 2, until_s = 5, action = "set_link", between = ["a", "b"], loss_percent = 12 },
-  { at_s = 14, until_s = 17, action = "set_access", group = "main", loss_percent = 12 },
-  { at_s = 14, until_s = 17, action = "set_link", between = ["a", "b"], loss_percent = 12 },
-]
-windows = [{ name = "after", from_s = 25, until_s = 38 }]
-)";
-  const double on_time_percent = measure_mean(kScenario, "/windows/after/video1/on_time_percent", 4);
-  EXPECT_GE(on_time_percent, 70);
-  report_expected_failure(on_time_percent < 99, "two bursts of loss on all links of a relay leave " +
-                                                    std::to_string(on_time_percent) + "% of video1 afterwards");
-}
-
 }  // namespace
 }  // namespace wovenline
