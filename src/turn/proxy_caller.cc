@@ -146,8 +146,9 @@ bool ProxyCaller::has_lost_peer() const {
 void ProxyCaller::set_presence(const Presence& presence) {
   context_.now = worker_.now;
   const Presence previous = std::exchange(presence_, presence);
-  if (presence.is_primary != previous.is_primary || presence.is_client_silent != previous.is_client_silent ||
-      context_.heartbeat.sequence == 0)
+  is_unconfirmed_ = presence.is_unconfirmed;
+  if (presence.is_primary != previous.is_primary || presence.is_unconfirmed != previous.is_unconfirmed ||
+      presence.is_client_silent != previous.is_client_silent || context_.heartbeat.sequence == 0)
     send_heartbeat();
   if (presence.has_successor && !previous.has_successor) {
     succeeded_counts_ = receiver_.get_monitor().get_counts(get_reception_end_time());

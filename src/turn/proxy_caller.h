@@ -42,7 +42,9 @@ class ProxyCaller final : public CallerLink {
     bool has_client = false;
     // The other relay may be the one that serves the client, so the peer's silence here proves no outage.
     bool is_in_doubt = false;
-    // It does, with a newer instance, which reports the status.
+    // The client has not answered this instance's takeover.
+    bool is_unconfirmed = false;
+    // The other relay serves it, with a newer instance, which reports the status.
     bool has_successor = false;
 
     bool operator==(const Presence&) const = default;

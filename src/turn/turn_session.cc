@@ -319,6 +319,7 @@ void TurnSession::update_presence() {
                          .is_client_silent = is_silent || has_only_checks,
                          .has_client = is_in_use,
                          .is_in_doubt = (may_have_moved && sibling_.has_relay()) || is_offer_unanswered(),
+                         .is_unconfirmed = is_offer_unanswered(),
                          .has_successor = has_successor()});
 }
 

@@ -438,7 +438,20 @@ TEST_F(TurnFailoverTest, ClientThatVanishesBeforeItsStandbyFailsIsReported) {
   EXPECT_EQ(mesh_.get_relay(1).build_load_report().status_changes.at(0).reason, StatusReason::kNoRelay);
 }
 
-TEST_F(TurnFailoverTest, OnlyTheServingAttachmentListsTheClient) {
+TEST_F(TurnFailoverTest, StandbyReportsTheClientOnlyOnceItAnswersTheTakeover) {
+  mesh_.pause_relay(1, 1h);
+  for (size_t index = 0; index < kCallSliceCount; ++index) {
+    send_media(mesh_, {&peer_}, 100ms);
+    const LoadReport report = mesh_.get_relay(3).build_load_report();
+    EXPECT_TRUE(report.status_changes.empty() && report.active_calls.empty()) << index;
+  }
+  expect_takeover();
+  const LoadReport report = mesh_.get_relay(3).build_load_report();
+  EXPECT_EQ(report.status_changes.size(), 1);
+  EXPECT_FALSE(report.active_calls.empty());
+}
+
+TEST_F(TurnFailoverTest, OnlyTheServingRelayListsTheClient) {
   const auto count_listings = [&](RelayId relay) {
     return std::ranges::count_if(mesh_.get_relay(relay).build_load_report().active_calls,
                                  [](const ActiveCall& call) { return call.turn_instance_id != 0; });

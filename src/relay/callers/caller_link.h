@@ -54,6 +54,9 @@ class CallerLink : public Connection {
   // See StandstillDetector::cover_translation.
   void cover_standstill(PacketHeader& header) const;
 
+  // A local link's client has not answered its takeover, so the control nodes learn neither of it nor of its status.
+  bool is_unconfirmed_ = false;
+
  private:
   friend class CallerSession;
 

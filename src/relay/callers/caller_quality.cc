@@ -50,6 +50,7 @@ void CallerSession::record_heartbeat(bool starts_span) {
     reported_degradation_.reset();
   }
   recorder_->record_state(time, get_details());
+  if (selected_link_->is_unconfirmed_) return;
   if (reported_degradation_ != is_degraded() && worker_.now >= status_report_time_ + kMinStatusChangeInterval)
     report_status_change(time, is_degraded() ? heartbeat_.reason : StatusReason::kNone);
 }

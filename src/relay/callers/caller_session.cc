@@ -94,6 +94,7 @@ void CallerSession::adopt_heartbeat(const CallerHeartbeat& heartbeat) {
 }
 
 void CallerSession::mark_active() {
+  if (selected_link_->is_unconfirmed_) return;
   if (!is_active()) worker_.shared.board.add_new_call(make_active_call(grant_));
   last_active_time_ = worker_.now;
 }
