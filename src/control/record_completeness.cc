@@ -210,6 +210,8 @@ void find_missing_instances(CallHistory& history, const Placement& placement, co
           {session.end_time - std::max(quality.uptime_ms, quality.session.duration_ms) * 1ms, session.end_time});
       end_time = std::max(end_time, session.end_time);
     }
+    // Counts that came without a session have no time.
+    if (lifetimes.empty()) end_time = kNever;
     const std::vector<TimeInterval> spans =
         subtract_spans({history.min_admission_time, end_time}, std::move(lifetimes));
     history.may_lack_instance[participant] =

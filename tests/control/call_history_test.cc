@@ -60,6 +60,18 @@ TEST_F(CallHistoryTest, InstancesThatOnlyThePeerReportsMakeTheRecordPartial) {
   EXPECT_EQ(history.omitted_session_count, 1);
 }
 
+TEST_F(CallHistoryTest, CountsWithoutASessionArePartialOnANodeThatStartedDuringTheCall) {
+  const CallRecord record = start_call();
+  run_for(30s);
+  service_.emplace(config_, now_, entropy_);
+  for (const ByteVector& batch : log_) ASSERT_TRUE(service_->apply_batch(batch));
+  service_->become_leader(now_);
+  report_session(1,
+                 {.call_id = record.call_id, .counts = {.is_final = true}, .uptime_ms = 5000, .omits_session = true});
+  delete_call(record);
+  EXPECT_FALSE(take_calls_after(15s).at(0).get_total(0).value().is_final);
+}
+
 TEST_F(CallHistoryTest, EventOfADeletionSurvivesAReloadOfTheLedger) {
   const CallRecord record = start_call();
   service_->take_ended_calls(now_, true);
