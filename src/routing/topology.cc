@@ -11,12 +11,15 @@ namespace {
 
 // A caller's candidates outside its region span several regions, in case the nearest one fails too.
 constexpr size_t kCandidatesPerOtherRegion = 1;
+// The caller's next network may have only the address family that its present link does not use.
+constexpr size_t kCandidatesOfOtherFamily = 2;
 
-// Replaces the last ranks of chosen that do not match with the first others below rank_count that do, until as many
-// match as a caller attaches to. chosen is ascending, before and after.
-void require_ranks(std::vector<size_t>& chosen, size_t rank_count, const std::function<bool(size_t)>& matches) {
+// Replaces the last ranks of chosen that do not match with the first others below rank_count that do, until min_count
+// match. chosen is ascending, before and after.
+void require_ranks(std::vector<size_t>& chosen, size_t rank_count, size_t min_count,
+                   const std::function<bool(size_t)>& matches) {
   size_t match_count = std::ranges::count_if(chosen, matches);
-  for (size_t rank = 0; rank < rank_count && match_count < std::min(AttachmentList::kCapacity, chosen.size()); ++rank) {
+  for (size_t rank = 0; rank < rank_count && match_count < std::min(min_count, chosen.size()); ++rank) {
     if (!matches(rank) || std::ranges::count(chosen, rank) > 0) continue;
     *std::find_if_not(chosen.rbegin(), chosen.rend(), matches) = rank;
     ++match_count;
@@ -145,11 +148,15 @@ std::vector<RelayContact> Topology::list_attachment_candidates(const std::string
   skipped.resize(std::min(skipped.size(), count - chosen.size()));
   chosen.insert(chosen.end(), skipped.begin(), skipped.end());
   std::sort(chosen.begin(), chosen.end());
+  const auto require_family = [&](bool is_ipv4, size_t min_count) {
+    require_ranks(chosen, ranking.size(), min_count,
+                  [&](size_t rank) { return adverts_[std::get<2>(ranking[rank])]->contact->has_family(is_ipv4); });
+  };
+  require_family(!uses_ipv4, kCandidatesOfOtherFamily);
   // A call may have no path in time but through its own region, even if the policy drains that.
-  require_ranks(chosen, ranking.size(),
+  require_ranks(chosen, ranking.size(), AttachmentList::kCapacity,
                 [&](size_t rank) { return delays[directory_->nodes[std::get<2>(ranking[rank])].region] < 0; });
-  require_ranks(chosen, ranking.size(),
-                [&](size_t rank) { return adverts_[std::get<2>(ranking[rank])]->contact->has_family(uses_ipv4); });
+  require_family(uses_ipv4, AttachmentList::kCapacity);
 
   std::vector<RelayContact> contacts;
   contacts.reserve(chosen.size());

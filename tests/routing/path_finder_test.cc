@@ -183,6 +183,19 @@ TEST(TopologyTest, CandidatesComeFromTheRegionThenTheNearestRegions) {
   EXPECT_EQ(topology->list_attachment_candidates("unknown", 0, 20).size(), 7);
 }
 
+TEST(TopologyTest, CandidatesHaveTheOtherAddressFamilyToo) {
+  std::vector<RelayContact> contacts = make_contacts({6, 6, 6});
+  for (const RelayId relay : {12, 18})
+    contacts[relay - 1].addresses.push_back({*IpAddress::parse_text("2001:db8::1"), relay});
+  TopologyBuilder builder(contacts);
+  for (RelayId relay = 2; relay <= 18; ++relay) builder.add_link(1, relay, relay <= 6 ? 0ms : 20ms);
+  const auto topology = builder.build_topology(1);
+  for (uint64_t hash = 0; hash < 50; ++hash) {
+    const auto candidates = topology->list_attachment_candidates("r0", hash, 8, /*uses_ipv4=*/true);
+    ASSERT_EQ(std::ranges::count_if(candidates, [](const auto& contact) { return contact.has_family(false); }), 2);
+  }
+}
+
 TEST(TopologyTest, RendezvousRelaysAgreeBetweenOwnersAndSkipDeadRelays) {
   TopologyBuilder builder(make_contacts({6}));
   for (RelayId relay = 2; relay <= 5; ++relay) builder.add_link(1, relay, 0ms);
