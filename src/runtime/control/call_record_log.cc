@@ -134,6 +134,7 @@ void CallRecordLog::save_live_sessions(const EndedCalls& ended) try {
 std::optional<CallRecordLog::TakenCalls> CallRecordLog::take_ended_calls() {
   std::optional<TakenCalls> taken;
   modify_service([&](AdmissionService& service, Instant now) {
+    record_clock_.add_sample(now, service.get_relay_registry().estimate_ticket_time(now));
     event_log_.announce_peer_records(service.get_call_histories());
     taken = {service.take_ended_calls(now, replicator_->has_current_ledger()), service.get_ledger().get_directory()};
   });
@@ -189,7 +190,7 @@ void CallRecordLog::write_last_calls() {
 
 std::string CallRecordLog::queue_records(const EndedCalls& ended, const RelayDirectory& relays) {
   const Instant now = read_monotonic_clock();
-  const MeshTime wall_time = read_wall_clock();
+  const MeshTime wall_time = record_clock_.correct_time(now, read_wall_clock());
   std::string events;
   for (const ReportedStatusChange& change : ended.status_changes)
     events += format_status_event(change, now, wall_time) + ',';

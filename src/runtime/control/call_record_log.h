@@ -5,6 +5,7 @@
 #include <deque>
 #include <future>
 
+#include "control/record_clock.h"
 #include "runtime/control/event_log.h"
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/control/live_session_file.h"
@@ -79,6 +80,7 @@ class CallRecordLog {
   std::mutex replicator_mutex_;
   LedgerReplicator* replicator_ = nullptr;
   LiveSessionFile session_file_;
+  RecordClock record_clock_;
   // When session_file_ must next be replaced; kNever while it has every session.
   Instant replacement_time_ = kNever;
   // The HistoryCheckpoint::complete_sequence of the records that have left queued_records_.

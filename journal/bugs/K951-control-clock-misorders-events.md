@@ -1,0 +1,11 @@
+# K951: a control node with a false wall clock left connected callers `degraded` in the event stream
+
+**Found by** a model-run test that set one node's clock 60 s ahead. A reader that changed nodes and ordered the statuses by `time`, as documented, ended with 4 of 4 participants degraded.
+
+**Cause.** Each node dated events and records by its own clock.
+
+**Fix.** A node that is over 1 s from the median of the relays takes their time (`RecordClock`). It uses the latest estimate of the last minute, because a stall of either side makes an estimate early.
+
+**Tests.** `CallRecordTest.NodeWhoseClockDiffersFromThoseOfTheRelaysUsesTheirTime`, which failed without the fix, and `RecordClockTest`.
+
+**Cost.** If most relays agree on a false time, records have it too. Errors under 1 s remain.
