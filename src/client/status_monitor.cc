@@ -41,8 +41,11 @@ bool StatusMonitor::awaits_peer_verdict(Instant now, const AccessView& access, c
   const bool is_outage = is_unreachable && (peer_.has_received_from_peer() || access.notice == nullptr);
   if (is_outage && now - access.audio_offer_time < kUnreachableTimeout) exposed_audio_time_ = now;
   if (status.first == CallStatus::kDegraded || peer_.get_report().closed) exposed_audio_time_ = kDistantPast;
+  has_lacked_relay_ = get_status() == CallStatus::kUnreachable && (has_lacked_relay_ || access.notice == nullptr);
   // PeerTracker::get_peer_reception excuses the first reports after a contact.
   if (is_unreachable || peer_.get_report().reception != Reception::kGood) bad_reception_time_ = now;
+  // The peer's audio of that time is not judged yet.
+  if (has_lacked_relay_ && now - bad_reception_time_ < kLossDecisionDelay) return true;
   return get_status() == CallStatus::kUnreachable && now - exposed_audio_time_ < kLossLifetime &&
          now - bad_reception_time_ < kDeliveryDeadline + kLossDecisionDelay;
 }

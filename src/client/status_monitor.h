@@ -48,6 +48,8 @@ class StatusMonitor {
   Reception reception_ = Reception::kGood;
   bool is_receive_path_too_slow_ = false;
   bool is_receive_clock_uncertain_ = false;
+  // The call has had no relay since it became unreachable.
+  bool has_lacked_relay_ = false;
   Instant slow_path_time_ = kDistantPast;
   // When a connected call last became unreachable.
   Instant outage_start_time_ = kDistantPast;

@@ -222,5 +222,22 @@ TEST(OfflineRestartTest, CallIsDegradedForAsLongAsAfterAnyOtherOutage) {
   EXPECT_EQ(peer.client->get_status(), CallStatus::kConnected);
 }
 
+TEST(OfflineRestartTest, MutedCallerIsNotConnectedBeforeItIsDegraded) {
+  MemoryMesh mesh{{{}, {}}};
+  const auto [caller, peer] = mesh.add_call(5);
+  caller.payload_sizes = {};
+  mesh.run_for(3s);
+  caller.client.reset();
+  mesh.run_for(2s);
+  MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  restarted.payload_sizes = {};
+  mesh.block_address(restarted.address, 4s);
+  for (int step = 0; restarted.client->get_status() != CallStatus::kDegraded; ++step) {
+    ASSERT_LT(step, 1000);
+    ASSERT_NE(restarted.client->get_status(), CallStatus::kConnected);
+    mesh.run_for(10ms);
+  }
+}
+
 }  // namespace
 }  // namespace wovenline
