@@ -150,7 +150,7 @@ The first breached on none of 24, and was not traced. The second breached on 6 o
 - **A false alarm that never ended.** Flows return to a path if its failure was short and began at most 1 s ago. A collapsed link fails again and again, and each failure restarted that second.
   A flow returned after 1.5 s, and lost 0.7 s. The second now also counts from the flow's move.
 - **A new flow.** A caller that returns to a restarted relay makes a new flow, whose first path is chosen by score. A vacated bottleneck sheds nothing, so the direct link wins
-  although the ingress knows its capacity. The flow loses 0.3 to 0.7 s. [flow_placement.patch](../experiments/flow_placement.patch) prefers a path with room.
+  although the ingress knows its capacity. The flow loses 0.3 to 0.7 s. [A change that landed later](bugs/K885-new-flow-takes-a-collapsed-link.md) prefers a path with room.
 
 | Breaches | That scenario, 48 seeds | `caller_leaves_a_black_hole_behind_a_congested_link`, 72 seeds |
 |---|---|---|

@@ -50,3 +50,8 @@ Each entry is from a separate model-run test, of the fix as it stood then.
   deadline had 90.6% of audio, against 95.5%.
 - After the repair, real runs showed no regression. One cut onto capped detours of 120 ms has 54% of audio against 59%
   in simulation, which five real runs did not confirm.
+
+## Long trunks
+
+On long paths the surcharge ends in a tie, and half of the flows took the black hole for a round trip. While a flow is on an untested path and the path that it left is healthy again,
+that path now carries its duplicates, as in a trial. `false_alarms_on_a_long_trunk_beside_a_black_hole` fails on 10 of 40 new seeds without that and on none with it (simulated), and is a regression test.

@@ -39,6 +39,8 @@ constexpr double kMaxReplayUtilization = 1.9;
 // Flows leave an overloaded bottleneck until it has this utilization: by its audio, and by all its media.
 constexpr double kTargetAudioUtilization = 0.72;
 constexpr double kTargetMediaUtilization = 0.87;
+// What the audio of one new flow adds to a thin trunk.
+constexpr DataRate kFlowAudioRate = DataRate::from_kbit_s(70);
 // Other moves fill a bottleneck to this much less.
 constexpr double kUtilizationHysteresis = 0.15;
 // If no path has spare capacity, flows leave those that exceed the common utilization by this factor.
@@ -108,6 +110,11 @@ double get_fitting_share(const CandidatePath& path, DataRate rate) {
 
 bool is_overloaded_by_audio(Instant now, const CandidatePath& path) {
   return path.bottleneck && path.bottleneck->is_current(now) && path.bottleneck->is_overloaded_by_audio();
+}
+
+// A bottleneck that its flows have left sheds nothing, so its paths have a low score however narrow it is.
+bool lacks_room_for_flow(const CandidatePath& path) {
+  return path.bottleneck && path.bottleneck->get_audio_utilization(kFlowAudioRate) > kTargetAudioUtilization;
 }
 
 bool can_carry_audio(Instant now, const CandidatePath& path) {
@@ -203,7 +210,13 @@ std::optional<PathWeights> FlowSplitter::choose_targets(float tolerance, const T
 }
 
 PathIndex FlowSplitter::place_flow(Instant now, uint64_t flow_hash) {
-  const auto weights = choose_targets(0, [](const CandidatePath& path) { return path.metrics.usable; });
+  std::optional<PathWeights> weights;
+  if (std::ranges::any_of(paths_, lacks_room_for_flow)) {
+    weights = choose_targets(0, [&](const CandidatePath& path) {
+      return !lacks_room_for_flow(path) && can_carry_audio(now, path) && path.metrics.delay_ms <= kMeshBudgetMs;
+    });
+  }
+  if (!weights) weights = choose_targets(0, [](const CandidatePath& path) { return path.metrics.usable; });
   if (!weights) return kNoPath;
   FlowSlot& slot = slots_.get_slot(flow_hash);
   slots_.move_slots(now, {&slot}, *weights);
@@ -262,7 +275,9 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_offload(Instant now, Candid
   path.overload_start = std::min(path.overload_start, now);
   const Duration interval = is_for_audio ? kAudioOffloadInterval : kVideoOffloadInterval;
   if (path.bottleneck->notice_time < path.offload_time + interval) return std::nullopt;
-  if (is_for_audio && path.bottleneck->notice_time < path.choice.failure_time + kReplayNoticeTime &&
+  // The path that raised the alarm has carried no replay.
+  const bool may_carry_replay = path.failure_end < path.choice.failure_time;
+  if (is_for_audio && may_carry_replay && path.bottleneck->notice_time < path.choice.failure_time + kReplayNoticeTime &&
       path.bottleneck->get_audio_utilization() < kMaxReplayUtilization) {
     return std::nullopt;
   }
@@ -437,6 +452,9 @@ void FlowSplitter::revert_moves(Instant now) {
       } else if (has_recovered(now, evacuated, slots_)) {
         slots_.assign_slot(slot, std::exchange(slot.evacuated_path, kNoPath));
         slot.move_time = kDistantPast;
+      } else if (evacuated.is_healthy() && slot.path != slot.evacuated_path && paths_[slot.path].is_untested()) {
+        // The alarm may have been false, and a transit relay of the new path may forward nothing.
+        slot.fallback_path = slot.evacuated_path;
       }
     }
     if (slot.fallback_path != kNoPath) {

@@ -367,6 +367,20 @@ TEST_F(PathSelectorTest, OffloadAvoidsAPathWithALongQueueOfUnknownCapacity) {
   EXPECT_EQ(count_flows(3), 0);
 }
 
+// K887. A vacated bottleneck sheds nothing.
+TEST_F(PathSelectorTest, NewFlowAvoidsABottleneckWithoutCapacityForItsAudio) {
+  selector_->set_topology(builder_.build_topology(kIngress));
+  const auto select_next_hop = [this](uint64_t flow_hash) {
+    return selector_->select_path(now_, kEgress, flow_hash, make_priority(Layer::kAudio, 0), 150)->route[1];
+  };
+  ASSERT_EQ(select_next_hop(0), kEgress);
+  selector_->record_bottleneck(now_, kIngress, kEgress, {.capacity = DataRate::from_kbit_s(100)});
+  exchange_probes();
+  now_ += 60ms;
+  exchange_probes();
+  EXPECT_EQ(select_next_hop(1), 3);
+}
+
 TEST_F(PathSelectorTest, AudioMovesToANarrowLossyPathOnlyIfItDoesNotFit) {
   cut_link(kIngress, 4);
   cut_link(kIngress, 5);
