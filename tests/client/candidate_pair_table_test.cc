@@ -56,7 +56,13 @@ class PairModel {
 
   const SendPlan& get_plan() const { return table_.get_send_plan(); }
 
+  void mark_paths_remote() {
+    for (AccessPath& path : paths_) path.is_remote = true;
+  }
+
   std::set<PathId> failed_links;
+  // These measure 15% of loss, which their repair hides.
+  std::set<PathId> lossy_links;
   std::set<std::pair<RelayId, RelayId>> failed_routes;
   RecoveryScope scope = RecoveryScope::kFull;
 
@@ -65,7 +71,8 @@ class PairModel {
 
   void update_link(AccessPath& path) const {
     if (!failed_links.contains(path.id)) {
-      path.validator.record_delivery(now_, {kRoundTripTime});
+      path.validator.record_delivery(now_,
+                                     {kRoundTripTime, lossy_links.contains(path.id) ? 0.15 : 0, kMinLossSampleCount});
       path.doubt_time = kNever;
       path.acknowledged_time = now_ - kRoundTripTime;
       path.receive_time = now_;
@@ -120,6 +127,16 @@ class CandidatePairTableTest : public testing::Test, protected PairModel {
   static constexpr CandidatePair kCheapest{1, 11};
   CandidatePairTableTest() { run_for(3s); }
 };
+
+// K882. The only link without loss leads to a relay that does not reach the peer either.
+TEST_F(CandidatePairTableTest, TrialOfALinkDoesNotDelayTheRecovery) {
+  mark_paths_remote();
+  failed_links = {4};
+  run_for(2s);
+  lossy_links = {1, 2};
+  failed_routes = {{1, 11}, {1, 12}, {1, 13}, {3, 11}, {3, 12}, {3, 13}};
+  EXPECT_LT(run_for(3s), 600ms);
+}
 
 TEST_F(CandidatePairTableTest, WholeCallTakesTheCheapestPairAlone) {
   EXPECT_EQ(get_plan().selected, kCheapest);

@@ -26,6 +26,29 @@ TEST_P(FailoverScenario, BreaksNoPromise) {
 INSTANTIATE_TEST_SUITE_P(FailoverRegression, FailoverScenario, testing::ValuesIn(list_scenario_files()),
                          [](const auto& info) { return info.param.stem().string(); });
 
+// A file of failover_scenarios, a first seed and a number of seeds. Each range holds a seed that has broken a promise.
+using FailoverSeedRange = testing::TestWithParam<std::tuple<std::string, uint64_t, uint64_t>>;
+
+TEST_P(FailoverSeedRange, BreaksNoPromise) {
+  const auto& [name, first_seed, seed_count] = GetParam();
+  const std::string path = WOVENLINE_SOURCE_DIR "/tests/simulated_system/failover_scenarios/" + name + ".toml";
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    for (const BrokenPromise& breach : check_scenario(load_scenario(path, seed)))
+      ADD_FAILURE() << "seed " << seed << ": " << breach.kind << ": " << breach.details;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FailoverRegression, FailoverSeedRange,
+                         testing::Values(std::tuple("audio_does_not_expire_by_an_inflated_route_estimate", 1009, 4),
+                                         std::tuple("caller_leaves_a_late_route_for_a_remote_relay", 1001, 4),
+                                         std::tuple("caller_leaves_a_lossy_ecmp_member", 1001, 6),
+                                         std::tuple("caller_leaves_a_remote_relay_that_loses_its_route", 1001, 4),
+                                         std::tuple("callers_leave_a_route_at_the_deadline_for_a_shared_relay", 1, 12),
+                                         std::tuple("fade_after_a_short_stall_gets_no_replay", 1001, 6),
+                                         std::tuple("false_alarms_on_a_long_trunk_beside_a_black_hole", 1007, 4),
+                                         std::tuple("sibling_trunk_bypasses_a_narrowed_trunk", 1004, 4)),
+                         [](const auto& info) { return std::get<0>(info.param); });
+
 // Some seeds of these scenarios still break a promise, so the test bounds their number.
 using SecondFaultScenario = testing::TestWithParam<std::string>;
 
@@ -45,8 +68,7 @@ TEST_P(SecondFaultScenario, BreaksAPromiseOnAtMostFiveOfTwelveSeeds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FailoverRegression, SecondFaultScenario,
-                         testing::Values("callers_leave_a_route_at_the_deadline_for_a_shared_relay",
-                                         "callers_without_a_home_relay_suspend_video_behind_a_policer"),
+                         testing::Values("callers_without_a_home_relay_suspend_video_behind_a_policer"),
                          [](const auto& info) { return info.param; });
 
 TEST(FailoverRegression, CallerLeavesItsRegionsOnlyRelayOnceWhenItDrains) {

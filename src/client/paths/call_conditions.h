@@ -19,8 +19,11 @@ struct CallConditions {
   RecoveryScope scope = RecoveryScope::kNone;
   // Either direction is silent or loses much of its audio.
   bool is_interrupted = false;
+  bool is_peer_silent = false;
   // The peer lacks some of the newest audio, or is not heard.
   bool is_audio_missing = false;
+  // The peer reports that this caller's packets arrive after their deadline.
+  bool is_audio_late = false;
   // Either direction has under 98% of its audio on time.
   bool is_degraded = false;
   // Both callers are assigned to one relay.
@@ -33,6 +36,8 @@ struct CallConditions {
   bool has_spare_rate = true;
   // The other paths of the selected carrier share its queue or its loss.
   bool is_carrier_congested = false;
+  // The peer's link has no queue, loss or stall that would explain late audio.
+  bool is_peer_link_clear = true;
   // Both callers' links hold the audio twice.
   bool has_room_for_duplicates = true;
   // All paths of the selected network have recently been silent together, and have returned.

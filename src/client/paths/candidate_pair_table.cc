@@ -36,6 +36,7 @@ void CandidatePairTable::update_plan(Instant now, const PathList& paths, const A
   outage_start_time_ = selected_.route->validator.is_valid() ? kNever : std::min(outage_start_time_, now);
   // Each step overrides the plan of the one before it.
   run_trials();
+  protect_suspect_route();
   recover_route();
   recover_link();
   WOVENLINE_ASSERT(plan_.duplicate != plan_.original, "a duplicate takes another pair than its original");
@@ -71,9 +72,10 @@ void CandidatePairTable::select_candidate(const Candidate& candidate) {
       .selected = candidate.get_pair(), .original = candidate.get_pair(), .replay_start_time = plan_.replay_start_time};
   selection_time_ = now_;
   if (candidate.is_valid()) outage_start_time_ = kNever;
-  promotion_time_ = impairment_start_time_ = closing_start_time_ = kNever;
+  promotion_time_ = replay_time_ = impairment_start_time_ = closing_start_time_ = kNever;
   replacement_ = {};
   fallback_pair_ = {};
+  lossy_ports_ = {};
   trial_.reset();
 }
 
@@ -85,6 +87,7 @@ void CandidatePairTable::set_fallback(const Candidate& candidate, Duration durat
 void CandidatePairTable::recover_link() {
   const AccessPath& failing = *selected_.path;
   const Instant promotion_time = std::exchange(promotion_time_, kNever);
+  const Instant previous_replay_time = std::exchange(replay_time_, kNever);
   if (failing.doubt_time == kNever && !failing.is_silent) return;
   const LinkFailure failure(now_, failing, paths_, conditions_);
   const PathList alternatives = failure.list_alternatives(selected_.route->validator.get_estimate().delay);
@@ -105,7 +108,11 @@ void CandidatePairTable::recover_link() {
   if (const AccessPath* second = failure.choose_second_path(alternatives, *best.path))
     plan_.duplicate = make_candidate(*second).get_pair();
   // A path that has answered delivers its replay, and a narrow link has no room for another.
-  if (promotion_time == kNever || conditions_.has_spare_rate)
+  replay_time_ = std::min(previous_replay_time,
+                          now_ + failure.get_replay_delay(*best.path, selected_.route->validator.get_estimate().delay));
+  const bool is_replay_due = now_ >= replay_time_;
+  const bool was_replay_due = std::exchange(is_replay_due_, is_replay_due) && previous_replay_time != kNever;
+  if (is_replay_due && (!was_replay_due || promotion_time == kNever || conditions_.has_spare_rate))
     plan_.replay_start_time = failing.is_black_hole ? kDistantPast : failing.acknowledged_time;
   // The outages of a radio come in groups.
   if (!failure.shares_network(*best.path)) set_fallback(best, kPairTimeouts.evidence_lifetime);
@@ -114,6 +121,7 @@ void CandidatePairTable::recover_link() {
   if (!delay) return;
   promotion_time_ = std::min(promotion_time, now_ + *delay);
   if (now_ < promotion_time_) return;
+  if (!is_replay_due) plan_.replay_start_time = failing.acknowledged_time;
   record_failure(selected_, best);
   select_candidate(best);
 }
@@ -130,6 +138,37 @@ bool CandidatePairTable::has_lost_route_behind_full_trunk() const {
   const auto& [path, route] = selected_;
   return conditions_.is_mesh_congested && !path->is_remote && !route->has_receipt &&
          (conditions_.is_route_suspect || !path->has_route);
+}
+
+// A trial of another link to the same relay tests whether the fault is the route's at all. Any other trial keeps the
+// duplicates only while no pair has better evidence.
+bool CandidatePairTable::outranks_trial(const Candidate& candidate) {
+  const std::optional<Candidate> tested = trial_ ? find_candidate(trial_->pair) : std::nullopt;
+  if (!tested || tested->route == selected_.route || tested->is_valid() || selected_.route->has_receipt) return false;
+  return candidate.is_valid() || (is_likely_valid(candidate) && !is_likely_valid(*tested));
+}
+
+// An ingress whose probes stay unanswered withdraws its route, and the receipts show that only a round trip later.
+void CandidatePairTable::protect_suspect_route() {
+  if (!conditions_.is_route_suspect || conditions_.scope != RecoveryScope::kFull || !is_selected_valid() ||
+      plan_.duplicate || conditions_.is_mesh_congested)
+    return;
+  std::vector<Candidate> candidates = list_candidates();
+  std::erase_if(candidates, [this](const Candidate& candidate) {
+    return !candidate.is_valid() || candidate.path->relay == selected_.path->relay || !may_probe(*candidate.path);
+  });
+  if (candidates.empty()) return;
+  const auto get_rank = [this](const Candidate& candidate) { return get_cost(candidate); };
+  plan_.duplicate = std::ranges::min(candidates, {}, get_rank).get_pair();
+  plan_.second_egress = plan_.duplicate->egress;
+}
+
+// A route that sheds audio still delivers reports in time, so its overload does not explain the absence of any receipt.
+bool CandidatePairTable::is_route_silent() const {
+  const auto& [path, route] = selected_;
+  return conditions_.is_interrupted && conditions_.is_mesh_congested && !route->validator.is_valid() &&
+         !route->has_receipt && path->is_valid() && !path->is_congested() && !path->is_overloaded &&
+         conditions_.is_peer_link_clear;
 }
 
 void CandidatePairTable::recover_route() {
@@ -160,9 +199,7 @@ void CandidatePairTable::recover_route() {
   if (conditions_.scope == RecoveryScope::kNone && conditions_.is_mesh_congested && selected_.route->has_receipt &&
       !conditions_.is_route_narrow && !is_near_deadline)
     return;
-  // A trial of another link to the same relay tests whether the fault is the route's at all.
-  if (candidates.empty() || plan_.is_duplicate_exempt) return;
-  if (trial_ && trial_->motive == Motive::kRoute && conditions_.is_route_narrow) return;
+  if (candidates.empty()) return;
   const auto has_audio = [](const Candidate& candidate) {
     return candidate.is_valid() && candidate.route->validator.get_estimate().sample_count >= kMinAudioCount;
   };
@@ -170,18 +207,25 @@ void CandidatePairTable::recover_route() {
     const auto& [path, route] = candidate;
     const bool is_promising = is_likely_valid(candidate);
     // Pairs without evidence take turns.
-    return std::tuple(!candidate.is_valid(), candidate.is_valid() && evades_shedding(candidate), !has_audio(candidate),
+    return std::tuple(!candidate.is_valid(),
+                      candidate.is_valid() && route->validator.get_estimate().delay > kMaxSafeDelay,
+                      candidate.is_valid() && evades_shedding(candidate), !has_audio(candidate),
                       route == selected_.route, !is_promising, !candidate.is_valid() && !route->is_reverse_valid,
                       path->is_overloaded || path->is_behind_full_link(), !is_promising && !path->has_route,
                       is_promising ? std::max(route->validator.get_retry_time(), now_) : route->audio_time,
                       route->validator.get_estimate().delay > kMaxSafeDelay, get_cost(candidate));
   });
+  const bool is_trial_exclusive =
+      plan_.is_duplicate_exempt || (trial_ && trial_->motive == Motive::kRoute && conditions_.is_route_narrow);
+  if (is_trial_exclusive && !outranks_trial(best)) return;
   const bool is_full_scope = conditions_.scope == RecoveryScope::kFull;
   // A link between regions may cross the trunk's bottleneck, and still pass probes. The peer lists no relay behind one.
   const bool avoids_bottleneck =
-      best.path->is_remote
-          ? !selected_.path->is_remote && has_audio(best) && best.path->get_link_delay() <= kMaxLinkDelay
-          : best.route->ingress != best.route->egress || egresses_.contains(best.route->egress);
+      best.path->is_remote ? (!selected_.path->is_remote || best.path->region != selected_.path->region) &&
+                                 (has_audio(best) || (is_route_silent() && bypasses_congestion(best) &&
+                                                      best.path->acknowledged_time > outage_start_time_)) &&
+                                 best.path->get_link_delay() <= kMaxLinkDelay
+                           : best.route->ingress != best.route->egress || egresses_.contains(best.route->egress);
   const bool restores_slack =
       is_near_deadline && best.route->validator.get_estimate().delay + kMaxJitter < selected_delay;
   // A pair that carries the audio keeps it when the scope ends. A route that sheds would still pass reports.
@@ -194,6 +238,7 @@ void CandidatePairTable::recover_route() {
   // A new selection has no receipt yet, and the callers of a dead relay would replay their audio to its sibling twice.
   const bool is_selection_untested = now_ - selection_time_ < kSlowPromotionDelay && !conditions_.is_route_suspect;
   if (is_selection_untested && (!is_replacement || (conditions_.is_narrow)) && !is_only_route) return;
+  plan_.is_duplicate_exempt = false;
   // A full trunk refuses duplicates, so the pair that delivers gets the original.
   const bool takes_original = is_replacement && has_lost_route_behind_full_trunk() && !best.path->is_remote;
   // It also sheds the audio of a standby first, so a relay that has a route becomes the primary at once.
@@ -221,8 +266,11 @@ void CandidatePairTable::recover_route() {
                                     ? replacement_.start_time + kDeliveryDeadline
                                     : kDistantPast;
   const bool has_failed = now_ - std::max({outage_start_time_, receipt_time, recovery_time}) >= kSlowPromotionDelay ||
-                          !selected_.path->has_route;
-  if (!is_proven || !has_failed) return;
+                          !selected_.path->has_route || restores_slack;
+  // The peer's relay sheds for a link that the peer has withdrawn, even the report that would announce the selection.
+  const bool is_withdrawn =
+      selected_.route->has_receipt && has_remote_egress(best) && !egresses_.contains(best.route->egress);
+  if (!is_proven || !has_failed || is_withdrawn) return;
   record_failure(selected_, best);
   select_candidate(best);
 }
@@ -239,6 +287,39 @@ const AccessPath* CandidatePairTable::find_sibling_to_probe() const {
   return sibling != paths_.end() ? *sibling : nullptr;
 }
 
+bool CandidatePairTable::may_probe(const AccessPath& path) const {
+  // Routes belong to the relay, so the unmetered network tests them as well.
+  const bool wakes_radio = path.cost.is_metered && !selected_.path->cost.is_metered && selected_.path->is_valid() &&
+                           selected_.path->has_route && !conditions_.is_route_suspect;
+  return !wakes_radio && !path.is_overloaded && !path.is_behind_full_link();
+}
+
+// An idle link shows a bottleneck's queue, but not its policer, so without a queue it must be carrying audio already.
+bool CandidatePairTable::bypasses_congestion(const Candidate& candidate) const {
+  const AccessPath& path = *candidate.path;
+  const bool is_faster_in_reverse =
+      candidate.route->is_reverse_valid &&
+      (!selected_.route->is_reverse_valid ||
+       candidate.route->reverse_delay + kMinLinkDelayGain < selected_.route->reverse_delay);
+  return !path.is_congested() &&
+         (conditions_.is_audio_late || is_faster_in_reverse || (path.is_remote && now_ - path.audio_time < kMaxJitter));
+}
+
+// The slow rotation of a reduced scope takes seconds to reach a given pair.
+std::optional<CandidatePair> CandidatePairTable::find_likely_pair_to_probe() {
+  if (is_selected_valid() || replacement_.pair.path_id != 0) return std::nullopt;
+  std::vector<Candidate> candidates = list_candidates();
+  std::erase_if(candidates, [this](const Candidate& candidate) {
+    return (conditions_.is_mesh_congested && !bypasses_congestion(candidate)) || !is_likely_valid(candidate) ||
+           !may_probe(*candidate.path) || candidate.route == selected_.route;
+  });
+  if (candidates.empty()) return std::nullopt;
+  const auto get_rank = [this](const Candidate& candidate) {
+    return std::tuple(candidate.route->validator.get_probe_time(), get_cost(candidate));
+  };
+  return std::ranges::min(candidates, {}, get_rank).get_pair();
+}
+
 PairList CandidatePairTable::poll_probes(Instant now) {
   PairList probes;
   const auto poll_probe = [&](const CandidatePair& pair) {
@@ -253,9 +334,14 @@ PairList CandidatePairTable::poll_probes(Instant now) {
   poll_probe(replacement_.pair);
   if (plan_.original == replacement_.pair && selected_.path->has_route) poll_probe(plan_.selected);
   if (const AccessPath* sibling = find_sibling_to_probe()) poll_probe({sibling->id, plan_.selected.egress});
+  if (conditions_.scope == RecoveryScope::kReduced ||
+      (conditions_.scope == RecoveryScope::kNone && is_route_silent())) {
+    if (const std::optional<CandidatePair> pair = find_likely_pair_to_probe()) poll_probe(*pair);
+  }
   const bool is_carried = !conditions_.is_interrupted && (is_selected_valid() || replacement_.pair.path_id != 0);
   if (conditions_.scope == RecoveryScope::kNone || is_carried) return probes;
 
+  const size_t directed_probe_count = probes.size();
   const Duration interval =
       std::clamp((now - outage_start_time_) / 2, kSlowPromotionDelay, kPairTimeouts.evidence_lifetime);
   if (conditions_.scope == RecoveryScope::kReduced && now - reduced_probe_time_ < interval) return probes;
@@ -269,13 +355,9 @@ PairList CandidatePairTable::poll_probes(Instant now) {
                       route->egress != path->relay, shared_count, get_cost(candidate));
   });
   for (const Candidate& candidate : candidates) {
-    if (conditions_.scope == RecoveryScope::kReduced && !probes.empty()) break;
+    if (conditions_.scope == RecoveryScope::kReduced && probes.size() > directed_probe_count) break;
     const bool has_probe = std::ranges::count(probes, candidate.path->id, &CandidatePair::path_id) > 0;
-    // Routes belong to the relay, so the unmetered network tests them as well.
-    const bool wakes_radio = candidate.path->cost.is_metered && !selected_.path->cost.is_metered &&
-                             selected_.path->is_valid() && selected_.path->has_route && !conditions_.is_route_suspect;
-    if (!has_probe && !wakes_radio && !candidate.path->is_overloaded && !candidate.path->is_behind_full_link())
-      poll_probe(candidate.get_pair());
+    if (!has_probe && may_probe(*candidate.path)) poll_probe(candidate.get_pair());
   }
   return probes;
 }

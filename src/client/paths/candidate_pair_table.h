@@ -35,11 +35,15 @@ class CandidatePairTable {
 
   const SendPlan& get_send_plan() const { return plan_; }
   // When update_plan must run even if no input has changed.
-  Instant get_next_timeout() const { return promotion_time_; }
+  Instant get_next_timeout() const {
+    return is_replay_due_ ? promotion_time_ : std::min(promotion_time_, replay_time_);
+  }
   bool is_path_in_use(PathId id) const;
   // Whether the selected link works so badly that other carriers and ports should be dialled.
   bool needs_alternatives() const { return needs_alternatives_; }
   bool needs_port() const { return needs_port_; }
+  // The other ports to the selected relay, up to this path, are as lossy as the selected one. 0 if there is none.
+  PathId get_last_lossy_port_id() const { return lossy_ports_.last_path_id; }
   bool is_selected_valid() const { return outage_start_time_ == kNever; }
 
  private:
@@ -72,6 +76,12 @@ class CandidatePairTable {
     Duration survival_time{};
   };
 
+  struct LossyPorts {
+    PathId last_path_id = 0;
+    int count = 0;
+    Instant rejection_time = kDistantPast;
+  };
+
   std::optional<Candidate> find_candidate(const CandidatePair& pair);
   // Every pair but the selected one whose access path is valid.
   std::vector<Candidate> list_candidates();
@@ -89,16 +99,31 @@ class CandidatePairTable {
   void recover_link();
   bool is_likely_valid(const Candidate& candidate) const;
   bool has_lost_route_behind_full_trunk() const;
+  bool is_route_silent() const;
   void recover_route();
   // Another relay of this caller's region that gets probes whatever the scope; null if there is no reason or relay.
   const AccessPath* find_sibling_to_probe() const;
+  bool bypasses_congestion(const Candidate& candidate) const;
+  bool may_probe(const AccessPath& path) const;
+  // Of the pairs that are likely to be valid, the one whose last probe is oldest. nullopt while a pair delivers.
+  std::optional<CandidatePair> find_likely_pair_to_probe();
+  void protect_suspect_route();
+  // Whether candidate takes the duplicates from the running trial while the selected route does not deliver.
+  bool outranks_trial(const Candidate& candidate);
 
   // These are in candidate_pair_trials.cc.
   std::pair<PathCost, size_t> get_trial_cost(const Candidate& candidate) const;
   bool is_link_impaired() const;
+  // Whether path differs from the selected one only in its source port.
+  bool is_other_port(const AccessPath& path) const;
+  void reject_port(const AccessPath& path);
+  void update_port_demand();
+  // Whether the mesh's part of the selected pair has become so slow that its audio is about to be late.
+  bool has_route_slowed() const;
   bool can_escape_full_link() const;
   // Whether a trial of candidate needs neither a backoff nor duplicates.
   bool is_urgent(const Candidate& candidate) const;
+  bool ignores_carrier_backoff(const Candidate& candidate) const;
   bool should_return_to_drained_relay(const Candidate& candidate) const;
   // Whether a call may leave its closing path for candidate.
   bool may_succeed_closing_path(const Candidate& candidate) const;
@@ -124,6 +149,9 @@ class CandidatePairTable {
   Instant selection_time_ = kDistantPast;
   // Set while the selected link is down and another has answered.
   Instant promotion_time_ = kNever;
+  // When the audio that the selected link has not acknowledged is sent again; kNever while no other path carries audio.
+  Instant replay_time_ = kNever;
+  bool is_replay_due_ = false;
   // The valid pair that carries duplicates while the selected route does not deliver.
   TimedPair replacement_;
   Instant reduced_probe_time_ = kDistantPast;
@@ -135,6 +163,7 @@ class CandidatePairTable {
   Instant region_exit_time_ = kDistantPast;
   bool needs_alternatives_ = false;
   bool needs_port_ = false;
+  LossyPorts lossy_ports_;
   std::optional<Trial> trial_;
   // Carries duplicates while the selected pair is new after a trial, or has just been in doubt.
   CandidatePair fallback_pair_;

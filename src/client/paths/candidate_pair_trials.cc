@@ -20,8 +20,13 @@ constexpr Duration kPeerMoveTime = 4s;
 constexpr int kMaxRegionExitShift = 6;
 // A trial measures one direction, and the move changes the other too.
 constexpr Duration kMaxOptionalMoveDelay = kMaxSafeDelay - 30ms;
+// A bypass takes about a second from here, in which a growing queue uses up the rest of the deadline.
+constexpr Duration kMaxUnqueuedDelay = 300ms;
 // The delays of two pairs over one physical path differ by less.
 constexpr Duration kDelayTolerance = 20ms;
+// If one member in four of an ECMP group is lossy, this many further ports all take it once in 1,000 searches.
+constexpr int kMaxLossyPortCount = 5;
+constexpr Duration kPolicerDetectionTime = 3s;
 
 // Whether the limit that other has met may not apply to path, although they share a network.
 bool may_avoid_limit(const AccessPath& path, const AccessPath& other) {
@@ -35,6 +40,10 @@ bool is_prefix(const AccessPath& path, const AccessPath& other) {
 
 bool has_room(const AccessPath& path, bool is_route_narrow) {
   return path.is_remote ? !path.shares_bottleneck(is_route_narrow) : !path.is_congested();
+}
+
+bool loses_less(const AccessPath& path, const AccessPath& other) {
+  return 4 * path.get_loss_fraction() < other.get_loss_fraction();
 }
 
 bool is_faster(const AccessPath& path, const AccessPath& other) {
@@ -59,9 +68,7 @@ void CandidatePairTable::run_trials() {
   closing_start_time_ = path.cost.is_closing ? std::min(closing_start_time_, now_) : kNever;
   needs_alternatives_ =
       is_link_impaired() && (conditions_.is_degraded || path.get_loss_fraction() > kImpairedLossFraction);
-  needs_port_ = needs_alternatives_ && (conditions_.has_room_for_duplicates) && path.queue_delay < kMaxJitter / 2 &&
-                path.get_loss_fraction() > kHighLossFraction && !conditions_.is_carrier_congested &&
-                now_ >= find_or_add_carrier(path.carrier).validator.get_retry_time();
+  update_port_demand();
   if (trial_ && trial_->pair == plan_.selected) trial_.reset();
   if (now_ > fallback_end_time_ || fallback_pair_ == plan_.selected) fallback_pair_ = {};
   if (const std::optional<Candidate> fallback = find_candidate(fallback_pair_);
@@ -71,9 +78,38 @@ void CandidatePairTable::run_trials() {
     plan_.second_egress = fallback_pair_.egress;
   }
   const bool is_optimal = get_trial_cost(selected_) == std::pair(PathCost{}, size_t{0}) && !is_impaired &&
-                          !conditions_.is_route_narrow && !conditions_.is_degraded;
+                          !conditions_.is_route_narrow && !conditions_.is_degraded && !has_route_slowed();
   if (!trial_ && !is_optimal && path.has_link()) start_trial();
   if (trial_) continue_trial();
+}
+
+bool CandidatePairTable::is_other_port(const AccessPath& path) const {
+  return &path != selected_.path && path.relay == selected_.path->relay && path.carrier == selected_.path->carrier;
+}
+
+void CandidatePairTable::reject_port(const AccessPath& path) {
+  if (path.id > lossy_ports_.last_path_id) lossy_ports_ = {path.id, lossy_ports_.count + 1, now_};
+}
+
+// Two lossy ports may share one member of an ECMP group, so only several of them show that the loss is the network's.
+void CandidatePairTable::update_port_demand() {
+  const AccessPath& current = *selected_.path;
+  if (now_ - lossy_ports_.rejection_time > kPairTimeouts.max_backoff) lossy_ports_.count = 0;
+  const bool is_carrier_clear =
+      !conditions_.is_carrier_congested && now_ >= find_or_add_carrier(current.carrier).validator.get_retry_time();
+  // The trials would add to the loss of a policer, which the rate controller has found after kPolicerDetectionTime.
+  // The callers of a region share the one before a remote relay.
+  const bool is_policer_unlikely =
+      !current.is_remote &&
+      (lossy_ports_.count > 0 || (!conditions_.is_narrow && now_ - impairment_start_time_ > kPolicerDetectionTime));
+  const bool has_untested_ports = is_carrier_clear || (is_policer_unlikely && lossy_ports_.count < kMaxLossyPortCount);
+  needs_port_ = needs_alternatives_ && conditions_.has_room_for_duplicates && current.queue_delay < kMaxJitter / 2 &&
+                current.get_loss_fraction() > kHighLossFraction && has_untested_ports;
+  if (!needs_port_) return;
+  for (const AccessPath* path : paths_) {
+    if (is_other_port(*path) && path->is_valid() && !is_path_in_use(path->id) && !loses_less(*path, current))
+      reject_port(*path);
+  }
 }
 
 // A call that works has time to prefer the trunks to the peer's link between the regions.
@@ -91,6 +127,15 @@ bool CandidatePairTable::is_link_impaired() const {
          (conditions_.is_degraded || selected_.path->is_remote ? 0s : kObservationTime);
 }
 
+// A growing queue makes all audio late at once, and a recovery would start only then.
+bool CandidatePairTable::has_route_slowed() const {
+  const RouteRow& route = *selected_.route;
+  const Duration delay = std::ranges::min(route.recent_delays);
+  return (delay - route.min_delay > kMinLinkDelayGain ? delay > kMaxUnqueuedDelay
+                                                      : delay > kMaxSafeDelay && conditions_.is_degraded) &&
+         selected_.path->queue_delay < kMaxJitter / 2 && !conditions_.expects_stalls && conditions_.is_peer_link_clear;
+}
+
 // While trunks shed, the link to another remote relay may cross the same bottleneck.
 bool CandidatePairTable::can_escape_full_link() const {
   return selected_.path->is_behind_full_link() && !conditions_.is_mesh_congested;
@@ -106,6 +151,16 @@ bool CandidatePairTable::is_urgent(const Candidate& candidate) const {
   // A full link to a remote relay passes some audio, which ends the interruption but not the loss.
   const bool loses_audio = conditions_.is_interrupted || (can_escape_full_link() && conditions_.is_degraded);
   return loses_audio && !conditions_.is_carrier_congested && !conditions_.expects_stalls && is_faster(path, current);
+}
+
+// A failed trial points to the carrier only after its further ports have failed too, and not at all if the limit may be
+// that of one link between regions.
+bool CandidatePairTable::ignores_carrier_backoff(const Candidate& candidate) const {
+  const AccessPath& current = *selected_.path;
+  if (candidate.path->carrier != current.carrier) return false;
+  const bool has_evidence =
+      can_escape_full_link() || (conditions_.is_degraded && !selected_.is_valid() && candidate.is_valid());
+  return (needs_port_ && conditions_.is_degraded) || (has_evidence && may_avoid_limit(*candidate.path, current));
 }
 
 bool CandidatePairTable::is_path_in_use(PathId id) const {
@@ -164,13 +219,19 @@ std::optional<CandidatePairTable::Motive> CandidatePairTable::find_motive(const 
       egresses_.contains(path->relay))
     return std::nullopt;
   const bool is_carrier_due = now_ >= find_or_add_carrier(path->carrier).validator.get_retry_time();
+  if (needs_port_ && is_other_port(*path) && route == selected_.route && !current.is_overloaded) {
+    return path->id > lossy_ports_.last_path_id && is_improvement(candidate, Motive::kLink)
+               ? std::optional(Motive::kLink)
+               : std::nullopt;
+  }
   if (is_link_impaired() &&
-      (is_carrier_due || is_urgent(candidate) || (is_prefix(*path, current) && !conditions_.is_mesh_congested)) &&
+      (is_carrier_due || ignores_carrier_backoff(candidate) || is_urgent(candidate) ||
+       (is_prefix(*path, current) && !conditions_.is_mesh_congested)) &&
       (may_avoid_limit(*path, current) || !conditions_.is_carrier_congested) && !current.is_overloaded &&
       is_improvement(candidate, Motive::kLink))
     return Motive::kLink;
-  if (conditions_.is_route_narrow && current.relay != plan_.selected.egress && route->egress == path->relay &&
-      has_room(*path, true))
+  if ((conditions_.is_route_narrow || (has_route_slowed() && is_likely_valid(candidate))) &&
+      current.relay != plan_.selected.egress && route->egress == path->relay && has_room(*path, true))
     return Motive::kRoute;
   if (get_trial_cost(candidate) >= get_trial_cost(selected_) || !is_improvement(candidate, Motive::kCost))
     return std::nullopt;
@@ -221,7 +282,7 @@ void CandidatePairTable::continue_trial() {
   if (motive == Motive::kCost && get_trial_cost(*candidate) >= get_trial_cost(selected_)) return trial_.reset();
   // Without receipts, a link that closes or is impaired is left on the evidence of the links alone. A new
   // selection has had no time for its first receipt.
-  const bool trusts_links = motive == Motive::kLink ||
+  const bool trusts_links = (motive == Motive::kLink && path.has_route) ||
                             ((current.must_be_left() || (current.cost.is_closing && path.region == current.region)) &&
                              now_ - selection_time_ >= kObservationTime);
   // A trunk that has room for original audio alone passes no probe, and a relay of the same region shares that trunk.
@@ -260,6 +321,9 @@ void CandidatePairTable::continue_trial() {
     // Few samples show no loss.
     has_failed |= is_complete && motive == Motive::kLink && !is_faster(path, current) && !is_urgent(*candidate) &&
                   path.validator.get_estimate().sample_count < kMinLossSampleCount;
+    // A relay that the peer does not list sheds for it, and would lose audio until the peer hears of the selection.
+    has_failed |= is_complete && motive == Motive::kRoute && selected_.is_valid() && !conditions_.is_degraded &&
+                  trial_->pair.egress != plan_.selected.egress && !egresses_.contains(trial_->pair.egress);
     if (is_complete && !has_failed) {
       const Candidate former = selected_;
       if (motive != Motive::kCost) record_failure(former, *candidate);
@@ -272,7 +336,11 @@ void CandidatePairTable::continue_trial() {
     }
   }
   if (!has_failed) return;
+  // An overdue report leaves every route without a receipt, and is no evidence against this one.
+  if (!is_delivering && path.is_valid() && trial_->duplicate_start_time != kNever && conditions_.is_peer_silent)
+    return trial_.reset();
   record_failure(*candidate, selected_);
+  if (is_other_port(path)) reject_port(path);
   // A second bad link on one carrier points to that carrier, so the next trial takes another.
   if (motive == Motive::kLink) find_or_add_carrier(path.carrier).validator.record_failure(now_);
   trial_.reset();
@@ -289,10 +357,11 @@ bool CandidatePairTable::is_improvement(const Candidate& candidate, Motive motiv
       if (is_prefix(path, current) && (!conditions_.is_mesh_congested || path.is_drain_optional))
         return path.get_link_delay() < current.get_link_delay();
       return path.get_link_delay() + kMinLinkDelayGain < current.get_link_delay() &&
-             (is_faster(path, current) || 4 * path.get_loss_fraction() < current.get_loss_fraction());
+             (is_faster(path, current) || loses_less(path, current));
     case Motive::kRoute:
       return has_room(path, conditions_.is_route_narrow) &&
-             (conditions_.is_route_narrow || delay + kDelayTolerance < current_delay);
+             (conditions_.is_route_narrow ||
+              delay + (has_route_slowed() ? kMaxJitter : kDelayTolerance) < current_delay);
     case Motive::kCost:
       if (current.is_drain_optional &&
           delay + path.get_repair_time() >

@@ -18,6 +18,10 @@ constexpr Duration kDetectionTime = 70ms;
 // A loss that costs a replay about one packet on its way to a remote relay and back, and a detour that makes two late.
 constexpr int kMaxAddedLossPercent = 5;
 constexpr Duration kMaxAddedRoundTripTime = 40ms;
+// A link that has returned delivers the peer's next audio packet within this time.
+constexpr Duration kMaxReplayDelay = 22ms;
+// What a replay leaves of the deadline for its repair, and for a detour to the peer's standby.
+constexpr Duration kReplayMargin = 70ms;
 
 }  // namespace
 
@@ -91,6 +95,16 @@ const AccessPath* LinkFailure::choose_second_path(PathList alternatives, const A
 
 bool LinkFailure::is_replaced_by(const AccessPath& first) const {
   return is_down_ || (failing_.is_down(now_) && shares_network(first));
+}
+
+// After a stall, any link may be the first to answer, and a replay would fill a radio that has only begun to recover.
+Duration LinkFailure::get_replay_delay(const AccessPath& first, Duration route_delay) const {
+  if (failing_.is_black_hole || !failing_.has_link() || !shares_network(first) || !has_answered(first) ||
+      conditions_.is_narrow)
+    return 0ms;
+  const Duration detour_delay = std::max(first.min_round_trip_time - failing_.min_round_trip_time, 0us);
+  const Duration age = now_ - failing_.acknowledged_time + route_delay + detour_delay + kReplayMargin;
+  return std::clamp(kDeliveryDeadline - age, 0us, Duration(kMaxReplayDelay));
 }
 
 std::optional<Duration> LinkFailure::get_promotion_delay(const AccessPath& first) const {

@@ -24,6 +24,8 @@ class LinkFailure {
   const AccessPath* choose_second_path(PathList alternatives, const AccessPath& first) const;
   // Whether first takes the audio in place of the failing link, and not beside it.
   bool is_replaced_by(const AccessPath& first) const;
+  // For how long after the first answer of first the replay can wait for the end of a stall, and still be in time.
+  Duration get_replay_delay(const AccessPath& first, Duration route_delay) const;
   // For how long the failing link must stay silent before first is selected. nullopt while first is not proven.
   std::optional<Duration> get_promotion_delay(const AccessPath& first) const;
   bool shares_network(const AccessPath& path) const { return path.carrier.network_id == failing_.carrier.network_id; }

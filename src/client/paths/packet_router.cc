@@ -91,6 +91,7 @@ void PacketRouter::run_maintenance() {
   DialDemand demand = recovery_.get_dial_demand();
   demand.needs_alternatives = table_.needs_alternatives();
   demand.needs_port = table_.needs_port();
+  demand.last_lossy_port_id = table_.get_last_lossy_port_id();
   attachments_.update_connections(demand);
   conditions_ = recovery_.get_conditions();
   update_plan();

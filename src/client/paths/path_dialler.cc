@@ -76,6 +76,13 @@ bool PathDialler::is_selected_usable() const {
          !demand_.selected->get_path().cost.is_closing;
 }
 
+bool PathDialler::is_lossy_port(const RelayConnection& connection) const {
+  if (!demand_.needs_port || demand_.selected == nullptr || &connection == demand_.selected) return false;
+  const AccessPath& path = connection.get_path();
+  const AccessPath& selected = demand_.selected->get_path();
+  return path.id <= demand_.last_lossy_port_id && path.relay == selected.relay && path.carrier == selected.carrier;
+}
+
 void PathDialler::add_connections(const DialDemand& demand, std::list<LocalNetwork>& networks) {
   demand_ = demand;
   update_time_ = context_.now;
@@ -212,7 +219,7 @@ bool PathDialler::require_relay(const RelayRow& relay, LocalNetwork& network) {
     const AccessPath& path = connection->get_path();
     // A standby on another carrier would meet the fault for which the selected path has left that carrier.
     const bool has_carrier = shares_network ? path.carrier == selected->carrier : !path.cost.uses_tls;
-    if (!is_relay_path(path) || !path.is_valid() || !has_carrier) continue;
+    if (!is_relay_path(path) || !path.is_valid() || !has_carrier || is_lossy_port(*connection)) continue;
     // A draining relay waits for its standbys to leave.
     const bool may_be_needed =
         demand_.is_recovering || (path.is_drain_optional && (!is_selected_usable() || selected->is_remote));
@@ -268,6 +275,7 @@ void PathDialler::require_carrier(const RelayRow& relay, LocalNetwork& network, 
   for (const auto& connection : connections_) {
     const AccessPath& path = connection->get_path();
     if (path.relay != relay.contact.id || path.carrier != carrier || connection->get_address() != address) continue;
+    if (is_lossy_port(*connection)) continue;
     connection->needed_time = context_.now;
     // The relay may have lost the session of a silent link.
     const bool is_lost = path.has_link() && context_.now - path.receive_time >= kDialTimeout &&

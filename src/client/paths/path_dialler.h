@@ -24,6 +24,8 @@ struct DialDemand {
   // Also dialled: the other carriers, and another port, to the selected relay.
   bool needs_alternatives = false;
   bool needs_port = false;
+  // The other paths to the selected relay up to this ID do not count as that port.
+  PathId last_lossy_port_id = 0;
   // Relays that are likely to end an interruption have no backoff.
   bool is_recovering = false;
   // A silence of all relays is probably a stall of the radio, whose queue would hold every hello.
@@ -67,6 +69,7 @@ class PathDialler {
   // The row that a new contact replaces in a full table; null if all are in use or as new.
   RelayRow* find_evictable_relay();
   bool is_selected_usable() const;
+  bool is_lossy_port(const RelayConnection& connection) const;
   template <typename Predicate>
   bool has_path(Predicate matches) const {
     return std::ranges::any_of(connections_, [&](const auto& connection) { return matches(connection->get_path()); });

@@ -34,6 +34,7 @@ void RecoveryMonitor::run_maintenance() {
     if (get_conditions().is_route_narrow) narrow_route_time_ = now;
     lacks_route = !service.has_route;
     track_access(*primary);
+    track_full_link(primary->get_path());
   }
   const PeerReport& report = peer_.get_report();
   const bool is_unheard = peer_.is_report_fresh() && report.peer_silent && peer_.is_call_settled();
@@ -97,6 +98,17 @@ void RecoveryMonitor::track_access(const RelayConnection& primary) {
   if ((is_lossy && !path.is_remote) || shared_loss_time_ == now || primary.get_state().has_policed_audio ||
       now - context_.excess_audio_time < kHoldTime)
     access_congestion_time_ = now;
+}
+
+// Repair hides the loss of a full link for a moment, in which the caller can attach to a relay of another region.
+void RecoveryMonitor::track_full_link(const AccessPath& primary) {
+  const Instant now = context_.now;
+  if (!primary.is_valid() || !primary.is_behind_full_link()) return;
+  if (now - std::exchange(full_link_time_, now) > kShedMemory) full_link_start_time_ = now;
+  const bool has_other_region = std::ranges::any_of(attachments_.list_standbys(), [&](const RelayConnection* standby) {
+    return standby->get_path().region != primary.region && !standby->get_path().cost.is_closing;
+  });
+  if (!has_other_region && now - full_link_start_time_ < kRerouteTime) region_search_time_ = now;
 }
 
 AccessState RecoveryMonitor::get_access_state() const {
@@ -183,7 +195,9 @@ CallConditions RecoveryMonitor::get_conditions() const {
   const DataRate audio_rate = DataRate::from_kbit_s(context_.ticket.rates_kbit_s[0]);
   return {.scope = scope_,
           .is_interrupted = is_interrupted_,
+          .is_peer_silent = peer_.is_peer_silent(),
           .is_audio_missing = peer_.get_reported_loss() != nullptr || peer_.is_peer_silent(),
+          .is_audio_late = peer_.is_report_fresh() && peer_.get_report().path_too_slow,
           .is_degraded = is_interrupted_ || context_.is_call_degraded(),
           .is_local = !context_.ticket.peer_relays.empty() &&
                       context_.ticket.peer_relays.front() == context_.get_assigned_relay(),
@@ -193,6 +207,7 @@ CallConditions RecoveryMonitor::get_conditions() const {
           .is_carrier_congested =
               (primary->get_path().queue_delay > kMaxJitter / 2 && get_access_state() != AccessState::kClear) ||
               context_.now - shared_loss_time_ < kHoldTime,
+          .is_peer_link_clear = peer_.get_report().access_state == AccessState::kClear,
           .has_room_for_duplicates = (primary->get_path().is_remote || !primary->get_last_mile().is_minimal()) &&
                                      peer_spare_rate.value_or(audio_rate) >= audio_rate,
           .expects_stalls = context_.now - stall_time_ < kStallMemory,
@@ -206,7 +221,7 @@ CallConditions RecoveryMonitor::get_conditions() const {
 
 DialDemand RecoveryMonitor::get_dial_demand() const {
   DialDemand demand{.peer_relays = peer_.get_relays(),
-                    .is_searching = context_.now - search_time_ < kLongHoldTime,
+                    .is_searching = context_.now - std::max(search_time_, region_search_time_) < kLongHoldTime,
                     .is_recovering = scope_ != RecoveryScope::kNone && peer_.has_received_from_peer(),
                     .expects_stalls = context_.now - stall_time_ < kStallMemory,
                     .is_route_narrow = context_.now - narrow_route_time_ < kShedMemory};

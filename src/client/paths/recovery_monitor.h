@@ -26,6 +26,7 @@ class RecoveryMonitor {
 
  private:
   void track_access(const RelayConnection& primary);
+  void track_full_link(const AccessPath& primary);
   bool may_be_stalled() const;
   // For how long either caller has received nothing.
   Duration get_silence_duration() const;
@@ -53,6 +54,10 @@ class RecoveryMonitor {
   Instant shared_loss_time_ = kDistantPast;
   Instant stall_time_ = kDistantPast;
   Instant search_time_ = kDistantPast;
+  // The first and the last moment at which the link to a remote primary was full, and the search that this started.
+  Instant full_link_start_time_ = kDistantPast;
+  Instant full_link_time_ = kDistantPast;
+  Instant region_search_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

@@ -63,6 +63,9 @@ void RouteTable::record_receiver_report(Instant now, const ReceiptList& receipts
     if (row.has_receipt && row.is_confirmed_by(*receipt)) {
       const double audio_count = std::popcount(~receipt->window.missing_mask);
       row.validator.record_delivery(now, {.delay = receipt->delay, .sample_count = audio_count});
+      row.min_delay = std::min(row.min_delay, receipt->delay);
+      std::shift_right(row.recent_delays.begin(), row.recent_delays.end(), 1);
+      row.recent_delays.front() = receipt->delay;
     } else if (now - row.audio_time <= kDeliveryDeadline || now - row.validator.get_probe_time() <= kDeliveryDeadline) {
       row.validator.record_doubt(now);
     }
@@ -71,7 +74,11 @@ void RouteTable::record_receiver_report(Instant now, const ReceiptList& receipts
 
 void RouteTable::record_reverse_receipts(const ReceiptList& receipts) {
   for (RouteRow& row : rows_) row.is_reverse_valid = false;
-  for (const PairReceipt& receipt : receipts) find_or_add_row(receipt.egress, receipt.ingress).is_reverse_valid = true;
+  for (const PairReceipt& receipt : receipts) {
+    RouteRow& row = find_or_add_row(receipt.egress, receipt.ingress);
+    row.is_reverse_valid = true;
+    row.reverse_delay = receipt.delay;
+  }
 }
 
 }  // namespace wovenline

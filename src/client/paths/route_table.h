@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "link/validation/path_validator.h"
+#include "wire/packet.h"
 #include "wire/peer_report.h"
 
 namespace wovenline {
@@ -27,10 +28,16 @@ struct RouteRow {
   std::bitset<128> refusable_mask;
   uint16_t newest_sequence = 0;
   Instant audio_time = kDistantPast;
+  // The lowest delay from end to end that a receipt has shown.
+  Duration min_delay = kDeliveryDeadline;
+  // Those of the last receipts, the newest first. A single retransmission raises only one of them.
+  std::array<Duration, 3> recent_delays{};
   // The peer's last report shows that something arrives on time.
   bool has_receipt = false;
   // The peer's packets arrive through the same two relays.
   bool is_reverse_valid = false;
+  // From end to end, while is_reverse_valid.
+  Duration reverse_delay{};
 
   void record_sent_audio(Instant now, uint16_t sequence, bool is_refusable = false);
   // Whether receipt shows that the route delivers what was sent over it.
