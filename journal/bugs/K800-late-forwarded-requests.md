@@ -9,8 +9,9 @@ They undid an acknowledged `undrain`, `PATCH` and `DELETE` (3 of 3 runs).
 on the leader's own monotonic clock. The follower derives it from the time in the leader's last response, which errs early. A group with no valid deadline gets 421 and the time, and a follower that still waits sends it again.
 Nodes of 0.3.0 send and check no deadline. Rejected: the follower's ledger sequence as the fence, because a follower with a slow disk could then forward nothing.
 A paused node had the same fault with the requests in its own sockets. It now refuses a change whose last byte the kernel received over 3 s before (`TCP_INFO`).
+A later model-run test saw 10 of 10 deleted calls return on a paused follower, because the client's `close_notify` counted as that last byte. So a change whose client has closed the connection is refused after 20 ms.
 
-**Tests.** `ConnectivityTest.ChangeThatWaitedForAPausedNodeIsRefused`, `ConnectivityTest.RequestThatAFollowerHasGivenUpIsNotExecutedAfterItsPartition`, `Http.ClientResetsTheConnectionOfARequestThatTimesOut` and `ForwardDeadlineTest`.
+**Tests.** `ConnectivityTest.ChangeWhoseClientGaveUpDuringAShortPauseIsNotExecuted`, which failed without that part, `ConnectivityTest.ChangeThatWaitedForAPausedNodeIsRefused`, `ConnectivityTest.RequestThatAFollowerHasGivenUpIsNotExecutedAfterItsPartition`, `Http.ClientResetsTheConnectionOfARequestThatTimesOut` and `ForwardDeadlineTest`.
 
 **Cost.** A follower's first group to a new leader takes one more round trip and 20 ms. Each request takes one more system call.
 

@@ -6,6 +6,7 @@
 
 #include "control_support/control_cluster.h"
 #include "net/clocks.h"
+#include "support/tcp_client.h"
 
 namespace wovenline {
 namespace {
@@ -117,6 +118,19 @@ TEST_F(ConnectivityTest, ChangeThatWaitedForAPausedNodeIsRefused) {
   std::this_thread::sleep_for(6s);
   cluster_.get_process(follower_).send_signal(SIGCONT);
   EXPECT_TRUE(result.get().has_status(503));
+  EXPECT_EQ(cluster_.send_until_decided("GET", "/v1/calls/first").status, 200);
+}
+
+TEST_F(ConnectivityTest, ChangeWhoseClientGaveUpDuringAShortPauseIsNotExecuted) {
+  const std::string url = cluster_.get_url(follower_);
+  cluster_.get_process(follower_).send_signal(SIGSTOP);
+  std::this_thread::sleep_for(100ms);
+  connect_and_send(SocketAddress::parse_text(url.substr(url.find("//") + 2)).value(),
+                   std::string("DELETE /v1/calls/first HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer ") +
+                       ControlCluster::kApiToken + "\r\n\r\n");
+  std::this_thread::sleep_for(500ms);
+  cluster_.get_process(follower_).send_signal(SIGCONT);
+  std::this_thread::sleep_for(2s);
   EXPECT_EQ(cluster_.send_until_decided("GET", "/v1/calls/first").status, 200);
 }
 

@@ -35,6 +35,8 @@ constexpr size_t kSupervisorThreadCount = 3;
 constexpr size_t kMaxAdminConnections = 64;
 // The client of an older change may have given up and made later ones, which it would undo.
 constexpr Duration kMaxChangeQueueDuration = 3s;
+// A client that has closed its connection has given up, or has only ended its input. It is a few ticks of the kernel.
+constexpr Duration kMaxClosedQueueDuration = 20ms;
 constexpr Duration kReloadCheckInterval = 10ms;
 // From the handover. It allows for a full queue of records on a disk that writes 15 MB/s.
 constexpr Duration kRecordStopTimeout = 20s;
@@ -192,7 +194,8 @@ class ControlNode {
     if (!is_local && target.route == ApiRoute::kUnknown) return respond(make_unknown_path_response());
     if (auto error = check_method(request, is_local ? "GET" : target.allowed_methods))
       return respond(std::move(*error));
-    if (request.method != "GET" && request.queue_duration > kMaxChangeQueueDuration)
+    if (request.method != "GET" &&
+        request.queue_duration > (request.has_client_closed ? kMaxClosedQueueDuration : kMaxChangeQueueDuration))
       return respond(make_error_response(503, "timeout", "this node was stalled, and has not executed the request"));
     if (!is_local) return forwarder_.route_request(std::move(request), std::move(respond));
     if (path == kCallRecordsPath) return call_records_.search_records(request, respond);

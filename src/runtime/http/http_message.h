@@ -27,6 +27,8 @@ struct HttpRequest {
   IpAddress source_ip;
   // For how long the complete request had waited in the kernel, as during a pause of the server. HttpServer sets it.
   Duration queue_duration{};
+  // queue_duration then starts at the client's last bytes, which may be TLS's close_notify. HttpServer sets it.
+  bool has_client_closed = false;
 
   // Still percent-encoded.
   std::string_view get_path() const { return std::string_view(target).substr(0, target.find('?')); }

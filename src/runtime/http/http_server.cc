@@ -162,6 +162,7 @@ class ServerConnection final : public HttpConnection {
     socklen_t size = sizeof info;
     getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
     request_.queue_duration = std::chrono::milliseconds(info.tcpi_last_data_recv);
+    request_.has_client_closed = info.tcpi_state != TCP_ESTABLISHED;
     request_.body = std::move(parser_->get().body());
     is_awaiting_handler_ = true;
     record_activity();
