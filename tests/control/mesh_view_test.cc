@@ -9,6 +9,7 @@
 #include "runtime/http/http_server.h"
 #include "runtime/operator/mesh_problems.h"
 #include "runtime/operator/mesh_views.h"
+#include "runtime/operator/text_table.h"
 #include "support/proving_handler.h"
 
 namespace wovenline {
@@ -313,6 +314,10 @@ TEST(MeshViewQueueTest, WaitingRequestsShareOneViewAndTheExcessIsRefusedAtOnce) 
   workers.stop_threads();
   EXPECT_EQ(response_counts[200], MeshViewQueue::kMaxWaitingCount);
   EXPECT_EQ(view_count, 1);
+}
+
+TEST(TextTableTest, CellKeepsQuotesAndEscapesControlCharacters) {
+  EXPECT_EQ(format_cell("the relay's \"key\" \\' \x1b"), "the relay's \"key\" \\\\' \\x1b");
 }
 
 }  // namespace

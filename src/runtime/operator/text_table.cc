@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 namespace wovenline {
@@ -10,7 +11,11 @@ std::string format_cell(const nlohmann::json& value) {
   if (value.is_null()) return "-";
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
-  if (value.is_string()) return absl::Utf8SafeCHexEscape(value.get<std::string>());
+  if (value.is_string()) {
+    // An escaped backslash is matched first, so that a quote after it is not taken for an escaped one.
+    return absl::StrReplaceAll(absl::Utf8SafeCHexEscape(value.get<std::string>()),
+                               {{R"(\\)", R"(\\)"}, {R"(\')", "'"}, {R"(\")", "\""}});
+  }
   if (!value.is_array()) return value.dump();
   std::string text;
   for (const nlohmann::json& element : value) text += (text.empty() ? "" : ", ") + format_cell(element);
