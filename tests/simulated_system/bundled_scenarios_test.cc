@@ -32,6 +32,10 @@ INSTANTIATE_TEST_SUITE_P(Small, BundledScenario,
                                          "overload", "overload_burst", "region_loss", "throttled_start"),
                          [](const auto& info) { return info.param; });
 
+INSTANTIATE_TEST_SUITE_P(Long, BundledScenario,
+                         testing::Values("two_networks", "video_residual_loss", "wire_cost_audio", "wire_cost_video"),
+                         [](const auto& info) { return info.param; });
+
 INSTANTIATE_TEST_SUITE_P(Extra, BundledScenario,
                          testing::Values("extra/churn_behind_bottleneck", "faults/adsl_video_never_returns",
                                          "faults/long_audio_frames", "extra/long_audio_frames",
