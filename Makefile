@@ -3,9 +3,6 @@ BUILD_DIRECTORY ?= build
 # A compiler process takes up to 1.5 GiB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemTotal/ { jobs = int($$2 / 1500000) + 1; print jobs < cores ? jobs : cores }' /proc/meminfo)
 CMAKE_OPTIONS ?=
-# The commit of release 0.2.1.
-PREVIOUS_RELEASE ?= cb43185
-PREVIOUS_DIRECTORY = $(BUILD_DIRECTORY)/release-$(PREVIOUS_RELEASE)
 
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 COMPILE = cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
@@ -33,12 +30,20 @@ test: build-all
 	ctest --test-dir $(BUILD_DIRECTORY) --output-on-failure --no-tests=error -L process --parallel $$((($(JOBS) + 7) / 8))
 	@$(LIST_EXPECTED_FAILURES)
 
+# Builds the release of commit $(1), and runs the test $(2) on it.
+define TEST_UPGRADE
+mkdir -p $(BUILD_DIRECTORY)/release-$(1)
+git archive $(1) | tar -x -C $(BUILD_DIRECTORY)/release-$(1)
+$(MAKE) -C $(BUILD_DIRECTORY)/release-$(1) build BUILD_DIRECTORY=build
+WOVENLINE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) WOVENLINE_PREVIOUS_DIRECTORY=$(BUILD_DIRECTORY)/release-$(1) \
+  PYTHONPATH=tests/support /usr/bin/python3 -B tests/upgrade/$(2)
+endef
+
+# From releases 0.3.0 and 0.2.1.
 upgrade-test: build
-	mkdir -p $(PREVIOUS_DIRECTORY)
-	git archive $(PREVIOUS_RELEASE) | tar -x -C $(PREVIOUS_DIRECTORY)
-	$(MAKE) -C $(PREVIOUS_DIRECTORY) build BUILD_DIRECTORY=build
-	WOVENLINE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) WOVENLINE_PREVIOUS_DIRECTORY=$(PREVIOUS_DIRECTORY) PYTHONPATH=tests/support \
-	  python3 -B tests/upgrade/upgrade_test.py
+	scripts/install_packages.sh test
+	$(call TEST_UPGRADE,219f7c06,rolling_upgrade_test.py)
+	$(call TEST_UPGRADE,cb43185,upgrade_test.py)
 
 demo: build
 	$(BUILD_DIRECTORY)/wovenline run scenarios/extra/demo.toml --out $(BUILD_DIRECTORY)/demo

@@ -129,13 +129,15 @@ class ProcessTestCase(unittest.TestCase):
                 self.assertEqual(error.code, 503)
         return wait_until(try_admission, "an admission")
 
-    def start_audio(self, call, bind_ips, port=5004):
+    def start_audio(self, call, bind_ips, port=5004, programs=None):
+        """programs has the `wovenline` of the sending and of the receiving gateway, by default self.program."""
+        programs = programs or [self.program] * 2
         addresses = [(self.get_private_ip(15), port + index) for index in range(2)]
         for index, flag in enumerate(["--send", "--receive"]):
             ticket_file = self.directory / f"{port}-{index}.ticket"
             ticket_file.touch(0o600)
             ticket_file.write_text(call["participants"][index]["ticket"])
-            self.gateways.append(self.start_process(self.program, "gateway", "--ticket-file", ticket_file, "--bind",
+            self.gateways.append(self.start_process(programs[index], "gateway", "--ticket-file", ticket_file, "--bind",
                                                     bind_ips[index], flag, "audio={}:{}".format(*addresses[index])))
         stream = AudioStream(*addresses)
         self.addCleanup(stream.close)

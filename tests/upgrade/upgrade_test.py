@@ -1,47 +1,16 @@
-"""Takes a running mesh of the previous release to this one by the steps of CHANGELOG.md. `make upgrade-test` runs it.
-
-WOVENLINE_PREVIOUS_DIRECTORY is a source tree of that release, with its build in build/.
-"""
+"""Takes a running mesh of release 0.2.1 to this one by the steps of CHANGELOG.md."""
 
 import json
 import os
 import re
-import ssl
 import unittest
-from pathlib import Path
 
-from installed_mesh import CONTROLS, RELAYS, InstalledMeshTestCase
+from installed_mesh import CONTROLS, RELAYS
 from process_test_case import BUILD_DIRECTORY, SOURCE_DIRECTORY, send_request, wait_until
-
-PREVIOUS_DIRECTORY = Path(os.environ["WOVENLINE_PREVIOUS_DIRECTORY"]).resolve()
-HELD_CALL_IDS = [f"held-{index}" for index in range(200)]
+from upgrade_test_case import HELD_CALL_IDS, PREVIOUS_DIRECTORY, UpgradeTestCase
 
 
-class UpgradeTest(InstalledMeshTestCase):
-    def install_release(self, build_directory, prefix):
-        for component in ["server", "sdk"]:
-            self.run_command("cmake", "--install", build_directory, "--component", component, "--prefix", prefix)
-        self.use_prefix(prefix)
-
-    def call_api(self, path, node="control-1", method="GET"):
-        return send_request(f"https://{self.ips[node]}:7401{path}", self.token, method=method,
-                            tls_context=ssl.create_default_context(cafile=self.directory / "mesh/ca.pem"))
-
-    def list_records(self, call_id):
-        return json.loads(self.call_api(f"/v1/call-records?call_id={call_id}"))["records"]
-
-    def end_call(self, call_id):
-        self.call_api(f"/v1/calls/{call_id}", method="DELETE")
-        return wait_until(lambda: self.list_records(call_id), f"the record of call {call_id}")
-
-    def restart_nodes(self, names):
-        for name in names:
-            self.nodes[name].terminate()
-        for name in names:
-            self.assertEqual(self.nodes[name].wait(60), 0)
-        for name in names:
-            self.start_node(name)
-
+class UpgradeTest(UpgradeTestCase):
     def count_refused_hellos(self):
         pattern = r"^wovenline_relay_unsupported_version_hellos_total (\d+)"
         return sum(int(re.search(pattern, send_request(f"http://{self.ips[name]}:7501/metrics"), re.M)[1])
