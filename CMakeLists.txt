@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(wovenline VERSION 0.3.0 LANGUAGES C CXX)
+project(wovenline VERSION 0.3.1 LANGUAGES C CXX)
 
 option(WOVENLINE_SDK_ONLY "Build only libwovenline and the layers below it" OFF)
 option(WOVENLINE_TESTS "Build the tests" ON)
