@@ -7,3 +7,5 @@
 **Fix.** Each takeover has a predecessor, so a participant has at least one instance more than takeovers (`count_known_instances`).
 
 **Test.** `CallQualityTest.TakeoverFromAnInstanceThatNoRelayReportsIsPartial`, which failed without the fix. **Cost:** none.
+
+The finder's script passes on real processes with the fix (one run).

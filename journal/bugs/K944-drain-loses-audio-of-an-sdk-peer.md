@@ -9,3 +9,5 @@
 **Test.** `TurnSdkPeerTest.DrainLosesNoAudioOfThePeer` lost 24 and 12 of 410 packets without the fix, and none with it.
 
 **Cost.** Such a relay decrypts each packet for a TURN client twice.
+
+The finder's script passes on real processes with the fix (one run). It lost 1 packet in four drains.

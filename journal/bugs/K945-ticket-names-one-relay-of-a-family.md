@@ -9,3 +9,5 @@
 **Test.** `PlacementTest.TicketKeepsALiveRelayOfEachAddressFamilyWhenSomeStop`, which failed without the fix.
 
 **Cost.** In a fleet with few relays of a family, two of a ticket's spares are of that family.
+
+The finder's script passes on real processes with the fix (one run).

@@ -14,3 +14,5 @@ Since followers keep the lists too, an election just after the partition no long
 **Cost.** 8 bytes for each call and each listing, and one binary search for each listed call, on every node.
 
 **What remains.** A standby's first copy within about 0.5 s before the partition looks like a move. Such a call is released, and restored when the partition ends.
+
+The finder's script passes on real processes with the fix (one run).

@@ -11,3 +11,5 @@
 **What remains.** The first test still loses 0.5 s at the stop, which is an expected failure.
 
 **Cost.** While a region is drained, its callers learn of up to three fewer relays elsewhere.
+
+The finder's script passes on real processes with the fix (one run).

@@ -10,3 +10,5 @@ Behind a partition, 4 of 4 live calls got 404 at their relay's expiry, despite [
 **Test.** `TurnFailoverTest.StandbyReportsTheClientOnlyOnceItAnswersTheTakeover`, which failed without the fix.
 
 **Cost.** The successor's status comes one round trip of the client later.
+
+The finder's script passes on real processes with the fix (one run).

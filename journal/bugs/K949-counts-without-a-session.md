@@ -9,3 +9,5 @@
 **Test.** `CallHistoryTest.CountsWithoutASessionArePartialOnANodeThatStartedDuringTheCall`, which failed without the fix.
 
 **Cost.** Such counts are partial after any gap in their relays' reports.
+
+The finder's script passes on real processes with the fix (one run).

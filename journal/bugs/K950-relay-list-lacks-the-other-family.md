@@ -9,3 +9,5 @@
 **Test.** `TopologyTest.CandidatesHaveTheOtherAddressFamilyToo`, which failed without the fix.
 
 **What remains.** A network that lacks the primary's family has no dormant path, so the loss of the other costs about 0.5 s in place of 0.3 s.
+
+The finder's script passes on real processes with the fix (one run).

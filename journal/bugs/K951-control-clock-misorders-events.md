@@ -9,3 +9,5 @@
 **Tests.** `CallRecordTest.NodeWhoseClockDiffersFromThoseOfTheRelaysUsesTheirTime`, which failed without the fix, and `RecordClockTest`.
 
 **Cost.** If most relays agree on a false time, records have it too. Errors under 1 s remain.
+
+The finder's script passes on real processes with the fix (one run).

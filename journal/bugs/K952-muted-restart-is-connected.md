@@ -9,3 +9,5 @@
 **Test.** `OfflineRestartTest.MutedCallerIsNotConnectedBeforeItIsDegraded`, which failed without the fix.
 
 **Cost.** A call that opens offline is `connected` up to 300 ms later.
+
+The finder's script passes on real processes with the fix (one run).
