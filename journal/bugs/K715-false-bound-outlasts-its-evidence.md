@@ -44,7 +44,22 @@ Each of these gave false bounds in `StandstillsOfRelaysGiveNoFalseBound`, which 
 | Two standstills added up to a wrong rate, whose translation covers no move | A jump between two exchanges is no rate |
 | A real standstill cancelled one that a route change had imitated | Both are covered |
 
-37 of 20,000 new cases still have a false bound. Many are calls that start as the allowance of 3.5 s ends, or follow a route change or another standstill. They were not traced.
+37 of 20,000 new cases still had a false bound. A line for each change of a trunk's bounds, relative to the true offset, showed these causes:
+
+| Cause | Change |
+|---|---|
+| Two route changes or standstills within 32 exchanges counted as jitter, so the next standstill stayed hidden within a lengthened route | A sample that has the width of a stable one and another offset is a *shift*, with a threshold that needs 12 such distances to rise |
+| The claim had its own detection. An exchange that spanned the standstill replaced its reference, or it had none yet on a new route. | It also records each shift, less what it has recorded since that reference |
+| An exchange that spans a standstill shows only a part of it, so covering the measured move missed the earlier offset | The link keeps its earlier bounds and its earlier claim for 3.5 s |
+| The parts of one standstill, or a route change and two standstills, passed as a wrong rate | A displacement that exceeds the time since the last exchange is a jump, and consecutive rates must agree within a factor of 5 |
+| A standstill that would have cancelled an earlier step was forgotten when that step was undone | It counts then |
+
+`StandstillsBesideOtherChangesGiveNoFalseBound` has 20 of the 21 cases of seeds 200000 to 211999 that had a false bound before, and one that a later run found.
+
+Two attempts failed. Taking any two equal samples as stable raised `QueuesThatVary*` from 3 to 239 costly seconds, and named 3 of 400 jittery clocks; a stable route now needs 0.7 s and eight earlier samples.
+Giving the claim its replaced references alone left 12 false bounds in 2,400 cases with three times as many standstills, against 6 in 3,000 with the shared detection.
+
+The cost: more route changes that keep the round trip count as a standstill. 41 of 2,400 cases with true clocks end without credit for that, against 35.
 
 Widening all trunks of a relay by the standstill that one had proven was tried and made it worse, with 80 false bounds in 2,400 cases against 29.
 

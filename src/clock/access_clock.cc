@@ -3,14 +3,6 @@
 #include <utility>
 
 namespace wovenline {
-namespace {
-
-// By how much each bound of current exceeds that of previous.
-OffsetInterval get_extension(const OffsetInterval& previous, const OffsetInterval& current) {
-  return {std::min(current.min - previous.min, 0us), std::max(current.max - previous.max, 0us)};
-}
-
-}  // namespace
 
 void AccessClock::record_reading(Instant now, const RelayClockReading& reading, const CallClock& call_clock) {
   select_clock(reading.clock_id);
@@ -45,7 +37,7 @@ void AccessClock::add_exchange(Instant request_time, Instant now, const RelayClo
 }
 
 void AccessClock::record_move(Instant now, const OffsetInterval& previous, const CallClock& call_clock) {
-  OffsetInterval move = get_extension(previous, clock_.get_bounds().get_interval(now).value_or(previous));
+  OffsetInterval move = previous.get_extension_to(clock_.get_bounds().get_interval(now).value_or(previous));
   // A clock gains no time while its process runs, so the relay's clock has stood still.
   if (request_time_ - call_clock.inactivity_end_time > kExchangeLifetime) move.min = 0us;
   if (move.get_width() <= kMoveTolerance) return;

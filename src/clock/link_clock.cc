@@ -31,9 +31,25 @@ void LinkClock::add_exchange(const ClockExchange& exchange) {
   std::shift_right(recent_samples_.begin(), recent_samples_.end(), 1);
   recent_samples_.front() = sample;
   last_exchange_ = exchange;
+  const std::optional<OffsetInterval> previous = bounds_.get_interval(exchange.reply_time);
   bounds_.add_exchange(exchange);
+  if (previous) keep_earlier_offsets(exchange.reply_time, *previous);
   rate_.add_exchange(exchange, bounds_);
   claim_.add_exchange(exchange, bounds_);
+}
+
+// An exchange that spans a standstill shows only a part of it, so the size of the move does not give these offsets.
+void LinkClock::keep_earlier_offsets(Instant now, const OffsetInterval& previous) {
+  const OffsetInterval move = previous.get_extension_to(bounds_.get_interval(now).value_or(previous));
+  if (move.get_width() <= kMoveTolerance) return;
+  if (now >= earlier_offsets_.expiry_time) earlier_offsets_ = {};
+  const auto keep_offset = [now](std::optional<RelativeInterval>& kept, const OffsetInterval& offset) {
+    kept = {kept ? offset.extend_to(kept->get_offset_at(now)) : offset, now};
+  };
+  keep_offset(earlier_offsets_.proven, previous);
+  if (const std::optional<OffsetInterval> claim = claim_.get_offset(now)) keep_offset(earlier_offsets_.claimed, *claim);
+  const Duration lifetime = role_ == Role::kSender && move.max > -move.min ? kDeliveryDeadline : kExchangeLifetime;
+  earlier_offsets_.expiry_time = std::max(earlier_offsets_.expiry_time, now + lifetime);
 }
 
 void LinkClock::add_reports(const WallClockReport& local_report, const WallClockReport& remote_report) {
@@ -62,9 +78,13 @@ LinkOffset LinkClock::get_offset(Instant now, const std::optional<OffsetInterval
   Duration move = bounds_.get_recent_move(now, kExchangeLifetime);
   if (move > 0us && role_ == Role::kSender) move = bounds_.get_recent_move(now, kDeliveryDeadline);
   const OffsetInterval cover{std::min(-move, 0us), std::max(-move, 0us)};
-  const OffsetInterval proven = *measured + cover;
-  const OffsetInterval claimed =
-      combine_claims(limit_claim(claim_.get_offset(now), proven), limit_claim(asserted, proven));
+  OffsetInterval proven = *measured + cover;
+  std::optional<OffsetInterval> claim = claim_.get_offset(now);
+  if (const auto& [earlier_proven, earlier_claim, expiry_time] = earlier_offsets_; now < expiry_time) {
+    if (earlier_proven) proven = proven.extend_to(earlier_proven->get_offset_at(now));
+    if (claim && earlier_claim) claim = claim->extend_to(earlier_claim->get_offset_at(now));
+  }
+  const OffsetInterval claimed = combine_claims(limit_claim(claim, proven), limit_claim(asserted, proven));
   // If they have changed too, the wall clocks may show the offset from before the move or the one after it, and a probe
   // that has waited shows only a part of it. Otherwise they take the move for a change of the route.
   const Duration claim_error = now - claim_.get_change_time() < 2 * kExchangeLifetime ? 2 * cover.get_width() : 0us;

@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kJitterTolerance = 2ms;
 // The first exchanges of a link are often delayed, and a new call waits for better ones.
 constexpr Duration kInitialPeriod = 1s;
+// Two exchanges of a trunk, or three of a caller's primary link.
+constexpr Duration kMinStableTime = 700ms;
+// Fewer samples underestimate the jitter.
+constexpr size_t kMinStableSampleCount = 8;
 
 }  // namespace
 
@@ -24,7 +28,15 @@ void OffsetBounds::add_exchange(const ClockExchange& exchange) {
   }
   const OffsetInterval previous = bounds_->get_offset_at(now);
   update_round_trip_time(exchange, previous);
-  const OffsetInterval possible = cover_hidden_move(previous, sample);
+  OffsetInterval possible = cover_hidden_move(previous, sample);
+  shift_reference_.reset();
+  if (const RecentSample* reference = find_shift_reference(now, sample)) {
+    shift_reference_ = {reference->sample, reference->time};
+    const Duration shift = sample.get_midpoint() - reference->sample.get_midpoint();
+    const OffsetInterval moved = reference->bounds.shift_by(shift);
+    // Jitter hides a part of the shift.
+    possible = possible.extend_to(moved.shift_by((shift > 0us ? kMoveTolerance : -kMoveTolerance) / 2));
+  }
   OffsetInterval next = possible.overlaps(sample) ? possible.intersect_with(sample) : sample;
   // With jitter, the least delays of the two directions come from different exchanges, and add up to slightly less.
   if (next.get_width() < min_round_trip_time_ - std::min(min_round_trip_time_ / 8, 2 * kJitterTolerance)) {
@@ -36,19 +48,24 @@ void OffsetBounds::add_exchange(const ClockExchange& exchange) {
     record_move(now, next.min < previous.min ? std::min(exchange.request_time + sample.get_width(), now) : now);
   }
   bounds_ = {next, now};
-  if (sample_count_ > 0)
-    recent_distances_.at(sample_count_ % recent_distances_.size()) =
-        sample.get_distance_to(recent_samples_.front().sample);
+  record_sample(now, sample, next);
+}
+
+void OffsetBounds::record_sample(Instant now, const OffsetInterval& sample, const OffsetInterval& bounds) {
+  const Duration distance = sample_count_ > 0 ? sample.get_distance_to(recent_samples_.front().sample) : 24h;
+  if (sample_count_ > 0) recent_distances_.at(sample_count_ % recent_distances_.size()) = distance;
+  if (distance > kMoveTolerance) stable_start_time_ = now;
+  const bool is_stable = sample_count_ >= kMinStableSampleCount && now - stable_start_time_ >= kMinStableTime;
   std::shift_right(recent_samples_.begin(), recent_samples_.end(), 1);
-  recent_samples_.front() = {sample, next, find_variation()};
+  recent_samples_.front() = {sample, now, bounds, find_variation(), is_stable};
   ++sample_count_;
 }
 
 // A change of the route, or a standstill, gives up to three long distances.
-Duration OffsetBounds::find_variation() const {
-  std::array<Duration, 4> longest{};
-  std::ranges::partial_sort_copy(recent_distances_, longest, std::greater{});
-  return longest.back();
+OffsetBounds::Variation OffsetBounds::find_variation() const {
+  auto distances = recent_distances_;
+  std::ranges::sort(distances, std::greater{});
+  return {distances.at(std::min(sample_count_, distances.size()) * 3 / 8), distances[3]};
 }
 
 void OffsetBounds::cover_move(Instant now, const OffsetInterval& move) {
@@ -76,13 +93,25 @@ OffsetInterval OffsetBounds::cover_hidden_move(OffsetInterval bounds, const Offs
     }
     const Duration move = best.get_displacement_to(sample);
     // Queues that vary in both directions often imitate a move.
-    const Duration jitter = std::max(worst.get_width() - best.get_width(), 2 * known[index].variation);
+    const Duration jitter = std::max(worst.get_width() - best.get_width(), 2 * known[index].variation.long_distance);
     if (std::chrono::abs(move) <= kMoveTolerance + jitter) continue;
     const OffsetInterval extended = bounds.extend_to(known[index].bounds.shift_by(move));
     // A move that the bounds already cover must not count again.
     if (extended.get_width() > bounds.get_width() + kMoveTolerance) bounds = extended;
   }
   return bounds;
+}
+
+// Queues rarely change by opposite amounts after a stable time, so this test needs no allowance for their usual size.
+const OffsetBounds::RecentSample* OffsetBounds::find_shift_reference(Instant now, const OffsetInterval& sample) const {
+  for (const RecentSample& reference : get_recent_samples()) {
+    if (!reference.is_stable || std::chrono::abs(sample.get_width() - reference.sample.get_width()) > kMoveTolerance)
+      continue;
+    const Duration threshold = std::max(kJitterFactor * reference.variation.usual_distance, kMoveTolerance) +
+                               get_max_relative_drift(now - reference.time);
+    if (std::chrono::abs(sample.get_midpoint() - reference.sample.get_midpoint()) > threshold) return &reference;
+  }
+  return nullptr;
 }
 
 // A standstill of the local clock shortens the round trip that contains it, and improves only the lower bound.

@@ -42,6 +42,10 @@ struct OffsetInterval {
     const auto [least, greatest] = std::minmax({other.min - min, other.max - max});
     return std::clamp(0us, least, greatest);
   }
+  // By how much each bound of other lies outside these.
+  OffsetInterval get_extension_to(const OffsetInterval& other) const {
+    return {std::min(other.min - min, 0us), std::max(other.max - max, 0us)};
+  }
   Duration get_distance_to(const OffsetInterval& other) const {
     return std::chrono::abs(min - other.min) + std::chrono::abs(max - other.max);
   }

@@ -12,6 +12,8 @@ constexpr int kRequiredDisplacementCount = 3;
 constexpr Duration kMinDisplacement = 2ms;
 // Jitter delays the displacement of a wrong rate by less.
 constexpr Duration kMinJump = 20ms;
+// Jitter changes a measured rate by less than this factor.
+constexpr double kMaxRateRatio = 5;
 // Covers the jitter in a measured rate.
 constexpr double kRateSafetyFactor = 1.5;
 // No packet is provable on a clock that is further off.
@@ -34,12 +36,15 @@ void ClockRateMonitor::add_exchange(const ClockExchange& exchange, const OffsetB
   const Duration displacement = reference_->offset.get_displacement_to(*current);
   // A rate spreads its displacement over time, so several standstills do not add up to one.
   const Duration jump = std::chrono::abs(last.offset.get_displacement_to(*current));
-  if (jump > kMinJump && 4 * jump > 3 * std::chrono::abs(displacement) && 3 * (now - last.time) < elapsed) {
+  const bool is_concentrated = 4 * jump > 3 * std::chrono::abs(displacement) && 3 * (now - last.time) < elapsed;
+  // The replies to the requests that have waited for a standstill arrive together, and each shows a further part.
+  if (jump > kMinJump && (is_concentrated || jump > now - last.time)) {
     displacement_count_ = 0;
     reference_ = {*current, now};
   } else if (std::chrono::abs(displacement) > threshold + drift) {
     const double rate = to_seconds(displacement) / to_seconds(elapsed);
-    displacement_count_ = rate * last_rate_ > 0 ? std::min(displacement_count_ + 1, kRequiredDisplacementCount) : 1;
+    const bool is_same_rate = rate * last_rate_ > 0 && std::max(rate / last_rate_, last_rate_ / rate) < kMaxRateRatio;
+    displacement_count_ = is_same_rate ? std::min(displacement_count_ + 1, kRequiredDisplacementCount) : 1;
     if (displacement_count_ == kRequiredDisplacementCount)
       rate_error_ = std::min(kRateSafetyFactor * std::abs(rate + last_rate_) / 2, kMaxRateError);
     last_rate_ = rate;

@@ -12,8 +12,6 @@ constexpr Duration kDelayTolerance = 5ms;
 constexpr Duration kUsualWallClockError = 5ms;
 // Wall clocks that are this close to a baseline have reproduced it.
 constexpr Duration kBaselineTolerance = 2ms;
-// A queue in the least round trip can be this many times the jitter of a few samples.
-constexpr int kJitterFactor = 3;
 constexpr size_t kMinDistanceCount = 5;
 constexpr size_t kMinRepeatCount = 3;
 
@@ -45,6 +43,7 @@ void WallClockClaim::add_exchange(const ClockExchange& exchange, const OffsetBou
   const std::optional<OffsetInterval> last_sample = std::exchange(last_sample_, sample);
   const Duration distance = last_sample ? last_sample->get_distance_to(sample) : 24h;
   if (last_sample) recent_distances_.at(distance_count_++ % recent_distances_.size()) = distance;
+  if (bounds.get_shift_reference() && last_report_) record_shift(now, *bounds.get_shift_reference(), sample);
   const std::optional<Duration> jitter = find_jitter();
   const Duration tolerance = kDelayTolerance + std::min(jitter.value_or(0us), 2 * kDelayTolerance);
   repeat_count_ = distance <= kDelayTolerance + tolerance ? repeat_count_ + 1 : 0;
@@ -78,20 +77,39 @@ std::optional<Duration> WallClockClaim::find_jitter() const {
   return known[known.size() / 2];
 }
 
+void WallClockClaim::record_shift(Instant now, RelativeInterval reference, const OffsetInterval& sample) {
+  for (const auto& [time, distance] : recent_standstills_) {
+    if (time > reference.time) reference.offset = reference.offset.shift_by(distance);
+  }
+  if (std::chrono::abs(sample.get_midpoint() - reference.offset.get_midpoint()) > kMoveTolerance)
+    record_standstill(now, reference, sample);
+}
+
 void WallClockClaim::record_standstill(Instant now, const RelativeInterval& previous, const OffsetInterval& sample) {
   change_time_ = now;
   end_confirmed_baseline(now);
   const Duration distance = sample.get_midpoint() - previous.offset.get_midpoint();
   for (std::optional<RelativeInterval>& reference : references_) {
+    // A later one may include a part of the standstill.
+    if (reference && reference->time > previous.time) reference.reset();
     if (reference) reference->offset = reference->offset.shift_by(distance);
   }
+  std::shift_right(recent_standstills_.begin(), recent_standstills_.end(), 1);
+  recent_standstills_.front() = {now, distance};
   if (accepted_) accepted_->offset = accepted_->offset.extend_to(accepted_->offset.shift_by(distance));
   const OffsetInterval standstill = OffsetInterval::from_point(-distance).widen_by(kDelayTolerance);
   const OffsetInterval step_sum = steps_.get_sum(now);
   // Only a later step corrects a standstill, so an earlier one of the same size must not cancel.
   const bool has_earlier_step = !step_sum.contains(standstill_sum_) && steps_.get_step_time() <= previous.time;
-  if (has_earlier_step && (step_sum + standstill).contains(0us)) return;
-  steps_.add_step(now, standstill);
+  if (has_earlier_step && (step_sum + standstill).contains(0us)) {
+    deferred_standstill_ = distance;
+  } else {
+    add_standstill(now, distance);
+  }
+}
+
+void WallClockClaim::add_standstill(Instant now, Duration distance) {
+  steps_.add_step(now, OffsetInterval::from_point(-distance).widen_by(kDelayTolerance));
   standstill_sum_ -= distance;
   (distance > 0us ? standstill_range_.max : standstill_range_.min) += distance;
 }
@@ -120,6 +138,11 @@ void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, c
     steps_.add_step(now, earlier_step);
   }
   steps_.compare_offsets(now, expected, offset);
+  if (deferred_standstill_ != 0us && steps_.get_sum(now) == OffsetInterval{}) {
+    const Duration distance = std::exchange(deferred_standstill_, 0us);
+    standstill_sum_ = {};
+    if (!expected.overlaps(offset)) add_standstill(now, distance);
+  }
   if (!expected.overlaps(offset) || !earlier_step.contains(0us)) {
     change_time_ = now;
     if (!expected.overlaps(offset)) end_confirmed_baseline(now);

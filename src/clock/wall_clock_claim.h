@@ -53,7 +53,7 @@ class WallClockClaim {
     return std::tuple(field<1>(last_report_), field<2>(accepted_), field<3>(steps_), field<4>(baseline_),
                       field<5>(standstill_sum_), field<6>(is_report_contradicted_),
                       field<7>(is_explained_by_route_change_), field<8>(confirmed_offset_),
-                      field<9>(covers_last_report_), field<10>(standstill_range_));
+                      field<9>(covers_last_report_), field<10>(standstill_range_), field<11>(deferred_standstill_));
   }
 
  private:
@@ -70,7 +70,10 @@ class WallClockClaim {
   std::optional<Duration> find_jitter() const;
   // For a step or a standstill. If the report before it had reproduced the baseline, that is the only fault to cover.
   void end_confirmed_baseline(Instant now);
+  // Records the part of the shift from reference to sample that no earlier exchange has shown.
+  void record_shift(Instant now, RelativeInterval reference, const OffsetInterval& sample);
   void record_standstill(Instant now, const RelativeInterval& previous, const OffsetInterval& sample);
+  void add_standstill(Instant now, Duration distance);
 
   // The narrowest report since the last step.
   std::optional<RelativeInterval> last_report_;
@@ -82,6 +85,8 @@ class WallClockClaim {
   std::optional<RelativeInterval> confirmed_offset_;
   // The last exchange that had about the least round trip, and the last that repeated earlier ones.
   std::array<std::optional<RelativeInterval>, 2> references_;
+  // When each was found, and by how much it moved the offset.
+  std::array<std::pair<Instant, Duration>, 3> recent_standstills_{};
   // Between consecutive samples, as a ring.
   std::array<Duration, 11> recent_distances_{};
   size_t distance_count_ = 0;
@@ -94,6 +99,8 @@ class WallClockClaim {
   Duration standstill_sum_{};
   // The sums of those that lowered the offset, and of those that raised it.
   OffsetInterval standstill_range_;
+  // One that would have cancelled an earlier step. It counts when that step is undone.
+  Duration deferred_standstill_{};
   // Causality allows the time after a step, which may be the correction of the time that accepted_ has.
   bool covers_last_report_ = false;
   bool is_report_contradicted_ = false;

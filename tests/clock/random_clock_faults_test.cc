@@ -306,12 +306,23 @@ TEST(RandomClockFaultTest, PacketThatLosesTheNoticeOfAJumpHasNoFalseBound) {
   EXPECT_EQ(network.get_false_bound(), 0us) << network.get_history();
 }
 
+// Standstills soon after a change of the route or another standstill, and exchanges that show only a part of one.
+TEST(RandomClockFaultTest, StandstillsBesideOtherChangesGiveNoFalseBound) {
+  std::string false_bounds;
+  for (const uint64_t seed :
+       {200'663, 200'714, 201'508, 201'632, 202'301, 204'133, 204'169, 204'213, 204'381, 205'083, 205'848,
+        206'691, 206'729, 206'781, 208'166, 210'050, 210'206, 211'157, 211'346, 211'615, 400'809}) {
+    const RandomClockNetwork network(seed, Fault::kRelayStandstill);
+    if (network.get_false_bound() > 0us) false_bounds += network.get_history() + "\n";
+  }
+  expect_no_case(false_bounds);
+}
+
 // Cases of longer runs that still have a false bound.
-TEST(RandomClockFaultTest, OpenSeedsHaveAFalseBoundOfUnder100Milliseconds) {
-  for (const auto& [seed, last_fault] :
-       {std::pair(200'663, Fault::kRelayStandstill), std::pair(206'729, Fault::kRelayStandstill)}) {
-    const RandomClockNetwork network(seed, last_fault);
-    EXPECT_LT(network.get_false_bound(), 100ms);
+TEST(RandomClockFaultTest, OpenSeedsHaveAFalseBoundOfUnder40Milliseconds) {
+  for (const uint64_t seed : {203'316, 405'019}) {
+    const RandomClockNetwork network(seed, Fault::kRelayStandstill);
+    ASSERT_LT(network.get_false_bound(), 40ms);
     report_expected_failure(network.get_false_bound() > 0us, network.get_history());
   }
 }
