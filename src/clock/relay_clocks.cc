@@ -213,7 +213,8 @@ ClockProbe RelayClocks::create_probe(Instant now) const {
   ClockProbe probe{.reading = snapshot_.create_reading(now),
                    .requests_reply = true,
                    .dispute = dispute_,
-                   .is_dispute_inherited = is_dispute_inherited_};
+                   .is_dispute_inherited = is_dispute_inherited_,
+                   .has_dissenting_kernel = host_.has_dissenting_kernel()};
   const Instant snapshot_time = snapshot_.reading.time;
   const std::optional<OffsetInterval> kernel_report = host_.get_kernel_report(snapshot_time);
   if (!kernel_report || !config_.trusts_wall_clock) return probe;
@@ -244,7 +245,8 @@ ClockProbe RelayClocks::create_probe(Instant now, Trunk& trunk) {
 RelayClocks::Trunk& RelayClocks::select_trunk(Instant now, RelayId neighbour, const ClockProbe& probe) {
   Trunk& trunk = trunks_[neighbour];
   if (trunk.remote_clock_id != probe.reading.clock_id) {
-    const std::optional<LinkBaseline> baseline = trunk.clock.create_baseline();
+    std::optional<LinkBaseline> baseline = trunk.clock.create_baseline();
+    if (baseline) baseline->delays.had_dissenting_kernel |= trunk.has_dissenting_kernel;
     const BaselineOrigin origin =
         trunk.clock.get_claim().get_baseline() ? trunk.baseline_origin : BaselineOrigin::kRemoteReboot;
     trunk = {{neighbour, probe.reading.clock_id, now}};
@@ -255,8 +257,11 @@ RelayClocks::Trunk& RelayClocks::select_trunk(Instant now, RelayId neighbour, co
   }
   if (probe.baseline && !trunk.clock.get_claim().get_last_report()) {
     if (trunk.baseline_origin == BaselineOrigin::kNone) trunk.baseline_origin = BaselineOrigin::kLocalReboot;
-    trunk.clock.set_baseline({{probe.baseline->outgoing, probe.baseline->incoming, probe.baseline->excess_error},
-                              now + std::min(probe.baseline_lifetime, kWallClockDistrustTime)});
+    LinkDelays delays = *probe.baseline;
+    std::swap(delays.incoming, delays.outgoing);
+    if (delays.had_dissenting_kernel && trunk.baseline_origin == BaselineOrigin::kLocalReboot)
+      host_.record_dissenting_kernel();
+    trunk.clock.set_baseline({delays, now + std::min(probe.baseline_lifetime, kWallClockDistrustTime)});
   }
   return trunk;
 }
@@ -302,6 +307,7 @@ void RelayClocks::add_exchange(Instant now, Trunk& trunk, const ClockProbe& prob
   trunk.announced_step = {probe.reading.report.min_step, probe.reading.report.max_step};
   trunk.remote_dispute = probe.dispute;
   trunk.is_remote_dispute_inherited = probe.is_dispute_inherited;
+  trunk.has_dissenting_kernel = probe.has_dissenting_kernel;
   vote_time_ = std::min(vote_time_, now + kBaselineWaitTime);
 
   const bool had_kernel_report = trunk.kernel_report.has_value();

@@ -82,6 +82,7 @@ class RelayClocks {
     OffsetInterval announced_step;
     ReportDispute remote_dispute = ReportDispute::kNone;
     bool is_remote_dispute_inherited = false;
+    bool has_dissenting_kernel = false;
   };
 
   // nullptr if the neighbour has named another clock since.

@@ -52,8 +52,12 @@ struct LinkDelays {
   Duration outgoing{};
   // The part of the wall clocks' error bound that exceeds the usual one.
   Duration excess_error{};
+  // ClockProbe::has_dissenting_kernel of the clock that was lost.
+  bool had_dissenting_kernel = false;
 
-  auto tie_fields() { return std::tuple(field<1>(incoming), field<2>(outgoing), field<3>(excess_error)); }
+  auto tie_fields() {
+    return std::tuple(field<1>(incoming), field<2>(outgoing), field<3>(excess_error), field<4>(had_dissenting_kernel));
+  }
   bool is_well_formed() const {
     return is_in_clock_range(incoming) && is_in_clock_range(outgoing) && is_in_clock_range(excess_error);
   }
@@ -78,11 +82,14 @@ struct ClockProbe {
   ReportDispute dispute = ReportDispute::kNone;
   // dispute rests only on those of the sender's neighbours, so the receiver does not inherit it.
   bool is_dispute_inherited = false;
+  // See HostClock::has_dissenting_kernel.
+  bool has_dissenting_kernel = false;
 
   auto tie_fields() {
     return std::tuple(field<1>(reading), field<2>(requests_reply), field<3>(echo_time), field<4>(hold_time),
                       field<5>(uses_kernel_report), field<6>(kernel_report), field<7>(baseline),
-                      field<8>(baseline_lifetime), field<9>(dispute), field<10>(is_dispute_inherited));
+                      field<8>(baseline_lifetime), field<9>(dispute), field<10>(is_dispute_inherited),
+                      field<11>(has_dissenting_kernel));
   }
   bool is_well_formed() const {
     return is_in_clock_range(echo_time.value_or(Instant{}).time_since_epoch()) && hold_time >= 0us &&

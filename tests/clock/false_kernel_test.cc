@@ -362,6 +362,26 @@ TEST_F(FalseKernelTest, MajorityThatIsFalseFromItsFirstStartDoesNotOutvoteATrueK
   EXPECT_LE(run_calls(5s), kHealthyCostMs);
 }
 
+// K871. The parameter lists the hosts that reboot together.
+class DissentingKernelTest : public FalseKernelTest, public testing::WithParamInterface<std::vector<size_t>> {};
+
+INSTANTIATE_TEST_SUITE_P(Hosts, DissentingKernelTest,
+                         testing::Values(std::vector<size_t>{4}, std::vector<size_t>{2}, std::vector<size_t>{2, 3, 4},
+                                         std::vector<size_t>{0, 4}));
+
+TEST_P(DissentingKernelTest, RebootsDoNotLetAFalseMajorityOutvoteIt) {
+  add_two_regions(2, 3);
+  set_region_delays(200ms, 20ms);
+  hosts[2].wall_error = hosts[3].wall_error = -80ms;
+  run_for(8s);
+  for (int round = 0; round < 2; ++round) {
+    for (const size_t index : GetParam()) reboot_host(index);
+    run_calls(10s);
+  }
+  hosts[2].wall_error = hosts[3].wall_error = 0ms;
+  EXPECT_LE(run_calls(5s), kHealthyCostMs);
+}
+
 TEST_F(FalseKernelTest, ThreeFalseKernelsDoNotOutvoteATrueOneWithoutConfirmation) {
   add_two_regions(2, 4);
   set_region_delays(200ms, 20ms);
