@@ -128,6 +128,8 @@ and is averaged behind a short queue of audio. A queue that loses 30 points more
 
 Alone, on the second row from 6 s on: parity gave 98.0, and the gaps 94.8.
 
+Until the capacity is known, a standing queue of 40 ms holds the redundancy of audio alone to its own rate. That gained 0.5 points on the fifth row.
+
 **Test.** `LossyAccessLink.ParityRepairsAudioOnALinkWithoutRoomForCopies`.
 
 **Cost.** Such a link is kept about 90% full, which adds its transmission time to the delay.

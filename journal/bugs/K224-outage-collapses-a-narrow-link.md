@@ -52,3 +52,19 @@ Each entry is from a separate model-run test, of the fix as it stood then.
   more than the 49% without the fix.
 
 `TlsSearchTest.IsNotPreventedByLongStallsOfALossyLink` is the expected failure for a partition at 10% loss. It models that loss as consecutive stalls of 500 ms, and has no audio 2 to 4 s after the partition.
+
+## Repeated hellos (second fix, in part)
+
+All figures are simulated. A log of each datagram showed that a search's hellos took 140 to 200 kbit/s during the outage. Their slower pace needed a known capacity, and a link that has
+narrowed while it still holds the audio has none. While nothing arrives on a network, dials of other relays now repeat after 480 ms, and at the usual pace as soon as any relay is heard.
+
+| Mean of the longest gap, ms; seeds over 1 s, of 8 | Before | After |
+|---|---|---|
+| `short_outage_of_a_very_narrow_access_link` | 1,160; 6 | 900; 2 |
+| The same for both callers | 1,690; 8 | 960; 4 |
+
+Those figures are with 560 ms; 320 ms gave 940 and 1,070. `AccessLinkTest.SearchDoesNotFillTheQueueOfALinkThatIsDown` bounds the mean.
+
+No gain came from dropping retransmissions that the first feedback's queue makes late, or from dropping late audio behind 150 ms of queue in place of 300.
+The remaining gaps come from the peer's duplicates through a standby, which the downlink takes for other traffic. If the SDK may use TLS, the end of the outage also completes
+a TLS dial to each searched relay and one from a new port, whose replay adds to the old link's retransmissions: both callers on 170 kbit/s then have gaps of 1.7 s.

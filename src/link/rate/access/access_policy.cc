@@ -21,6 +21,9 @@ constexpr Duration kFirstProbeDelay = 1500ms;
 // Holds the audio of a caller that is muted at the moment.
 constexpr DataRate kMinAudioOnlyCapacity = DataRate::from_kbit_s(130);
 
+// A link with less than this multiple of the rate of audio may be throttled for UDP alone.
+constexpr double kMinNarrowQueueGain = 1.1;
+
 // The window allows for these multiples of the media rate and of the capacity, so that a backlog can drain.
 constexpr double kMediaRateWindowGain = 1.1;
 constexpr double kCapacityWindowGain = 0.6;
@@ -125,6 +128,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
                           {.last_mile = *last_mile_,
                            .lateness = window_.get_lateness(),
                            .added_round_trip_time = summary.round_trip.get_minimum() - get_base_round_trip_time(),
+                           .standing_delay = controller.has_cross_traffic() ? 0us : history_.get_standing_delay(),
                            .random_loss_fraction = controller.get_random_loss_fraction(),
                            .is_standby = is_standby(),
                            .is_rate_bounded = controller.bounds_rate(),
@@ -163,6 +167,9 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, RateDecision& decisio
     if (lateness < 0us) controller.update_probing(now, demand, needs_spare_rate ? kMinSpareRepairRate : DataRate());
     last_mile_->essential_rate_ = demand.essential_rate;
   }
+  if (last_mile_->is_narrow() && !controller.is_policed(now) &&
+      controller.get_proven_rate() > demand.essential_rate * kMinNarrowQueueGain)
+    last_mile_->narrow_queue_time_ = now;
   decision.external_bytes = std::exchange(last_mile_->external_bytes_, 0);
   history_.record_external_bytes(now, decision.external_bytes);
 

@@ -33,6 +33,9 @@ constexpr double kUnprovenRateGain = 1.3;
 // none.
 constexpr Duration kMaxFullRedundancyDelay = 15ms;
 constexpr Duration kMaxRedundancyDelay = 50ms;
+// Such a queue on a link without a capacity may be a fall, which the redundancy of audio alone would then overflow.
+constexpr Duration kMinUnexplainedDelay = 40ms;
+constexpr double kMaxUnexplainedRedundancyRatio = 1;
 // The credit holds this long of its rate, and at least eight audio packets.
 constexpr Duration kCreditTime = 60ms;
 constexpr double kMinCreditBytes = 1200;
@@ -93,7 +96,7 @@ void AccessRepair::update_decision(const LinkSummary& summary, const AccessDeman
       !conditions.is_standby && !is_feedback_overdue_ && conditions.last_mile.get_spare_rate() >= kMinSpareRepairRate;
   is_minimal_ = conditions.last_mile.is_minimal();
   added_round_trip_time_ = conditions.added_round_trip_time;
-  refill_credit(summary.now, demand, conditions.last_mile, decision.rate);
+  refill_credit(summary.now, demand, conditions, decision.rate);
 
   const bool may_repeat = has_spare_rate_ && !conditions.is_policed && may_be_outage;
   decision.rate.control_waits_for_audio =
@@ -116,13 +119,16 @@ void AccessRepair::update_decision(const LinkSummary& summary, const AccessDeman
                                                                              : TimeoutRepeat::kOnce;
 }
 
-void AccessRepair::refill_credit(Instant now, const AccessDemand& demand, const LastMile& last_mile,
+void AccessRepair::refill_credit(Instant now, const AccessDemand& demand, const Conditions& conditions,
                                  const RateDecision& rate) {
+  const LastMile& last_mile = conditions.last_mile;
   const DataRate total_rate = (last_mile.get_spare_rate() + demand.essential_rate) *
                               (rate.capacity ? kRedundancyUtilization : kUnprovenRateGain);
   const DataRate spare_rate = std::max(total_rate - demand.essential_rate, DataRate());
   const DataRate video_rate = rate.capacity ? demand.carried_video_rate : DataRate();
   credit_rate_ = std::max(spare_rate - video_rate, std::min(spare_rate, demand.audio_rate * kReservedRedundancyRatio));
+  if (!rate.capacity && demand.carried_video_rate == DataRate() && conditions.standing_delay > kMinUnexplainedDelay)
+    credit_rate_ = std::min(credit_rate_, demand.audio_rate * kMaxUnexplainedRedundancyRatio);
   if (is_feedback_overdue_) {
     credit_rate_ = {};
     if (!repair_.has_had_outages() && demand.carried_video_rate > DataRate()) credit_bytes_ = 0;

@@ -14,6 +14,8 @@ class AccessRepair {
     Duration lateness{};
     // What queues add to the round trip. The latest departures of messages do not allow for it.
     Duration added_round_trip_time{};
+    // Zero if other traffic is known to cause it.
+    Duration standing_delay{};
     double random_loss_fraction = 0;
     bool is_standby = false;
     // See AccessRateController::bounds_rate.
@@ -38,7 +40,7 @@ class AccessRepair {
   bool is_feedback_overdue() const { return is_feedback_overdue_; }
 
  private:
-  void refill_credit(Instant now, const AccessDemand& demand, const LastMile& last_mile, const RateDecision& rate);
+  void refill_credit(Instant now, const AccessDemand& demand, const Conditions& conditions, const RateDecision& rate);
   double get_max_credit() const;
   double get_credit_share() const;
   RepairPlan plan_narrow_parity(const RepairRequest& request);

@@ -20,12 +20,16 @@ constexpr Duration kMinOverloadDelay = 260ms;
 constexpr double kOverloadedRecoveryBurstBytes = 400;
 // A second flow of audio needs no control messages of its own.
 constexpr double kMinSecondFlowShare = 0.85;
+// The estimate dips whenever other links add to the queue.
+constexpr Duration kNarrowQueueMemory = 5s;
 
 }  // namespace
 
 bool LastMile::is_narrow() const { return get_capacity() && get_spare_rate() < kMinSpareRepairRate; }
 
 bool LastMile::is_minimal() const { return get_capacity() && get_spare_rate() < essential_rate_ * kMinSecondFlowShare; }
+
+bool LastMile::has_narrow_queue(Instant now) const { return now - narrow_queue_time_ < kNarrowQueueMemory; }
 
 LastMileState LastMile::get_state(Instant now) const {
   if (is_feedback_overdue_ && now - last_receive_time_ >= kMinStallDuration) return LastMileState::kStalled;

@@ -31,6 +31,8 @@ class LastMile {
   bool is_narrow() const;
   // Whether it is known not to hold the audio twice.
   bool is_minimal() const;
+  // Whether its own queue has recently shown that it holds the audio and little more.
+  bool has_narrow_queue(Instant now) const;
   // The standing queue of the sending direction.
   Duration get_queue_delay() const { return queue_delay_; }
 
@@ -49,6 +51,7 @@ class LastMile {
   DataRate essential_rate_;
   Duration queue_delay_{};
   Instant last_receive_time_ = kDistantPast;
+  Instant narrow_queue_time_ = kDistantPast;
   size_t external_bytes_ = 0;
   bool is_feedback_overdue_ = false;
   TokenBucket recovery_bucket_;

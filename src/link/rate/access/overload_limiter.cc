@@ -22,6 +22,8 @@ constexpr double kRandomLossSampleCount = 200;
 constexpr double kRepairableLoss = 0.15;
 constexpr double kMaxPlausibleRandomLoss = 0.25;
 constexpr double kMaxRandomLoss = 0.45;
+// Beyond this, the copies of audio meet a policer. Their samples then count in full, as the threshold is high.
+constexpr double kMinImplausibleLoss = 0.65;
 // The onset of a policer teaches less than this before its signal.
 constexpr double kMinKnownRandomLoss = 0.015;
 // Three full datagrams, which random loss of 1% seldom takes from one sample.
@@ -83,6 +85,9 @@ void OverloadLimiter::record_feedback(const LinkFeedback& feedback, const Access
                                       const QueueClassifier& queue) {
   const Instant now = measurement.now;
   detect_packet_limit(feedback, measurement);
+  // The rate of audio that a new link has measured when its first test starts is too low.
+  const DataRate min_rate = measurement.demand.speech_rate * kAudioHeadroom;
+  if (test_) test_->rate = std::max(test_->rate, min_rate);
   pending_.outage_bytes += static_cast<double>(packet_limit_.take_irregular_outage_bytes());
   if (pending_.start_time == kNever || pending_.start_time <= min_send_time_) {
     pending_ = {.start_time = feedback.send_time};
@@ -182,11 +187,13 @@ void OverloadLimiter::detect_excess_loss(const Run& sample, const AccessMeasurem
                                          const QueueClassifier& queue) {
   const AccessDemand& demand = measurement.demand;
   const double expected_loss = std::max(random_loss_fraction_, limits_only_repair(demand) ? kRepairableLoss : 0);
-  excess_loss_ +=
-      std::min(sample.get_loss_fraction(), kMaxSampleLoss) - expected_loss * kToleranceFactor - kMinTolerance;
+  const double threshold = kMinThreshold + kThresholdPerLoss * expected_loss;
+  const double max_loss =
+      limits_only_repair(demand) && run_.get_loss_fraction() > kMinImplausibleLoss ? 1 : kMaxSampleLoss;
+  excess_loss_ += std::min(sample.get_loss_fraction(), max_loss) - expected_loss * kToleranceFactor - kMinTolerance;
   // Only a run that has ended without a signal is known to be random.
   if (excess_loss_ <= 0) return learn_random_loss(run_.get_loss_fraction());
-  if (excess_loss_ <= kMinThreshold + kThresholdPerLoss * expected_loss) return;
+  if (excess_loss_ <= threshold) return;
 
   signal_delay_ = measurement.span ? measurement.history.get_standing_delay() : 0us;
   // A queue that other calls keep full does not grow. Only an overflow at the same delay tells it from a longer path.
