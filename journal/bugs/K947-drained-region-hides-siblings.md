@@ -1,4 +1,4 @@
-# K947: calls in a drained remote region lost all audio when one of its relays stopped (in part)
+# K947: calls in a drained remote region lost all audio when one of its relays stopped
 
 **Found by** a model-run test of [K837's fix](K837-stop-after-a-policy-drain.md), with 12 relays. Calls that were admitted during the drain had no audio for good, beside three running siblings.
 
@@ -8,7 +8,8 @@
 
 **Tests.** `DrainedRegionOfALargeMeshTest` and `AbsentRelayTest.TicketOfADrainedRegionNamesARelayOfItThatRuns`. Both failed without the fix; the first had 63% of 12 s of audio, and no move to the sibling.
 
-**What remains.** The first test still loses 0.5 s at the stop, which is an expected failure.
+**The last 0.5 s.** At the stop, the callers first tried the far relay of their ticket, which is cheaper than a sibling outside their home region. A link of over 280 ms now waits up to 5 s from the stop
+while a near relay answers. The first test lost audio without that, and now loses none.
 
 **Cost.** While a region is drained, its callers learn of up to three fewer relays elsewhere.
 

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "memory_mesh.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -330,9 +329,7 @@ TEST(DrainedRegionOfALargeMeshTest, StopMovesTheCallToASiblingThatItsTicketLacks
   mesh.run_for(15s);
   ASSERT_EQ(mesh.measure_delivery(first, second, 2s)[0], 1);
   mesh.get_relay(1).begin_drain();
-  const double share = mesh.measure_delivery(first, second, 12s)[0];
-  EXPECT_GT(share, 11.0 / 12);
-  report_expected_failure(share < 1, "K947: a stop in a drained region loses audio before the sibling is found");
+  EXPECT_EQ(mesh.measure_delivery(first, second, 12s)[0], 1);
   EXPECT_EQ(mesh.get_relay(2).get_status().primary_caller_count, 2);
 }
 

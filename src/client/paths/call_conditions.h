@@ -46,6 +46,8 @@ struct CallConditions {
   bool is_mesh_congested = false;
   // The selected route crosses a bottleneck that so few calls share that they may bypass it.
   bool is_route_narrow = false;
+  // The selected route is known to be no detour through a third region.
+  bool is_route_direct = false;
   // The selected relay's own probes of its route are unanswered.
   bool is_route_suspect = false;
   // The selected relay sheds or loses the call for lack of CPU.

@@ -158,6 +158,7 @@ class CandidatePairTable {
   Instant impairment_start_time_ = kNever;
   // Since when the selected path has been closing.
   Instant closing_start_time_ = kNever;
+  bool was_stopping_ = false;
   // The trials that would leave a region which the policy drains, and the start of the last.
   int region_exit_count_ = 0;
   Instant region_exit_time_ = kDistantPast;

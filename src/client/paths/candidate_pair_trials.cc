@@ -65,6 +65,9 @@ void CandidatePairTable::run_trials() {
       path.get_link_delay() > kMaxLinkDelay;
   impairment_start_time_ = is_impaired ? std::min(impairment_start_time_, now_) : kNever;
   if (!path.cost.is_closing && !path.cost.is_outside_home) region_exit_count_ = 0;
+  // The waits for a near relay start again when a relay that the policy drains begins to stop.
+  if (path.must_be_left() && !was_stopping_) closing_start_time_ = kNever;
+  was_stopping_ = path.must_be_left();
   closing_start_time_ = path.cost.is_closing ? std::min(closing_start_time_, now_) : kNever;
   needs_alternatives_ =
       is_link_impaired() && (conditions_.is_degraded || path.get_loss_fraction() > kImpairedLossFraction);
@@ -129,6 +132,8 @@ bool CandidatePairTable::is_link_impaired() const {
 
 // A growing queue makes all audio late at once, and a recovery would start only then.
 bool CandidatePairTable::has_route_slowed() const {
+  // The mesh has moved the flow off a full link, which a bypass would cross again.
+  if (conditions_.is_mesh_congested && !conditions_.is_route_direct) return false;
   const RouteRow& route = *selected_.route;
   const Duration delay = std::ranges::min(route.recent_delays);
   return (delay - route.min_delay > kMinLinkDelayGain ? delay > kMaxUnqueuedDelay
@@ -188,10 +193,13 @@ bool CandidatePairTable::may_succeed_closing_path(const Candidate& candidate) co
                                return_delay_ * (1 << std::min(4 * region_exit_count_, kMaxRegionExitShift));
     if (now_ - std::max(closing_start_time_, region_exit_time_) < wait_time) return false;
   }
-  // A slow link to another region leaves no time for repair, and a near relay may be about to answer.
+  // A slow link to another region leaves no time for repair, and a near relay may answer or be about to.
+  const auto is_near_successor = [this](const AccessPath* path) {
+    return !path->is_remote && path->relay != selected_.path->relay &&
+           (!path->has_link() || (path->is_valid() && path->has_route && !path->must_be_left()));
+  };
   if (candidate.path->is_remote && !selected_.path->is_remote && candidate.path->get_link_delay() > kMaxLinkDelay &&
-      now_ - closing_start_time_ < 2 * kNearRelayWaitTime &&
-      std::ranges::any_of(paths_, [](const AccessPath* path) { return !path->is_remote && !path->has_link(); }))
+      now_ - closing_start_time_ < 2 * kNearRelayWaitTime && std::ranges::any_of(paths_, is_near_successor))
     return false;
   if (!evades_shedding(candidate) || evades_shedding(selected_)) return true;
   const bool has_near_relay = std::ranges::any_of(paths_, [](const AccessPath* path) {
@@ -317,7 +325,8 @@ void CandidatePairTable::continue_trial() {
     const bool is_complete =
         !awaits_receipt && now_ - std::max(trial_->duplicate_start_time, path.validator.get_state_time()) >= duration;
     const bool is_better = is_improvement(*candidate, motive);
-    has_failed = !is_better && (is_complete || motive != Motive::kRoute);
+    has_failed =
+        !is_better && (is_complete || motive != Motive::kRoute || (has_route_slowed() && !conditions_.is_route_narrow));
     // Few samples show no loss.
     has_failed |= is_complete && motive == Motive::kLink && !is_faster(path, current) && !is_urgent(*candidate) &&
                   path.validator.get_estimate().sample_count < kMinLossSampleCount;

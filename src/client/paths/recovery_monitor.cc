@@ -213,6 +213,7 @@ CallConditions RecoveryMonitor::get_conditions() const {
           .expects_stalls = context_.now - stall_time_ < kStallMemory,
           .is_mesh_congested = context_.now - trunk_congestion_time_ < kLongHoldTime,
           .is_route_narrow = notice.allows_bypass || (peer_.is_report_fresh() && peer_.get_report().is_route_narrow),
+          .is_route_direct = notice.is_route_direct,
           .is_route_suspect = notice.service.route_suspect || notice.routes_to_standby,
           // A relay that is far behind loses calls before it has shed them.
           .is_starved_of_cpu = notice.service.is_call_shed() || (notice.service.relay_overloaded && is_interrupted_ &&
