@@ -153,7 +153,10 @@ class AdmissionService::Implementation {
     }
     CallReply reply = request.method == CallMethod::kPatch ? change_rates(now, wall_time, *entry, request)
                                                            : fetch_call(now, wall_time, *entry, request);
-    if (reply.outcome == CallOutcome::kOk) refresh_ticket_relays(now, reply.record);
+    if (reply.outcome != CallOutcome::kOk) return reply;
+    refresh_ticket_relays(now, reply.record);
+    for (const ParticipantIndex index : {0, 1})
+      reply.turn_relays[index] = turn_callers.find_serving_relay(reply.record.call_id, index);
     return reply;
   }
 

@@ -21,6 +21,8 @@ struct CallReply {
   // For kOk and kCreated.
   CallRecord record;
   std::shared_ptr<const RelayDirectory> directory;
+  // The relay that serves each TURN participant, or kNoRelay.
+  std::array<RelayId, 2> turn_relays{};
 };
 
 // A reply that denies a request.

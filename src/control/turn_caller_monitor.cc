@@ -112,6 +112,13 @@ void TurnCallerMonitor::report_failures(Instant now, const RelayRegistry& regist
   std::erase_if(processes_, [](const auto& entry) { return entry.second.listings.empty(); });
 }
 
+RelayId TurnCallerMonitor::find_serving_relay(CallId call_id, ParticipantIndex participant) const {
+  const auto caller = callers_.find({call_id, participant});
+  if (caller == callers_.end() || caller->second.state != Caller::State::kServed) return kNoRelay;
+  const auto process = processes_.find(caller->second.incarnation);
+  return process != processes_.end() ? process->second.relay : kNoRelay;
+}
+
 void TurnCallerMonitor::add_status(Instant now, Instant time, const CallerKey& key, StatusReason reason,
                                    uint64_t report_stamp) {
   const uint64_t record_id = combine_hashes(combine_hashes(report_stamp, key.first), key.second);

@@ -15,6 +15,8 @@ class TurnCallerMonitor {
 
   void record_report(Instant now, const LoadReport& report);
   void report_failures(Instant now, const RelayRegistry& registry);
+  // kNoRelay unless a live relay serves the participant as a TURN client.
+  RelayId find_serving_relay(CallId call_id, ParticipantIndex participant) const;
 
  private:
   using CallerKey = std::pair<CallId, ParticipantIndex>;

@@ -103,7 +103,7 @@ Instant ProxyCaller::get_reception_end_time() const {
 }
 
 // The peer has sent to the successor since it was last heard here, except for the outage before that one's start.
-void ProxyCaller::detach_moved_caller(Instant successor_time) {
+void ProxyCaller::detach_moved_caller(Instant successor_time, Instant contact_time) {
   const Instant now = context_.now = worker_.now;
   if (presence_.is_primary) {
     const Instant reception_end_time = get_reception_end_time();
@@ -116,6 +116,15 @@ void ProxyCaller::detach_moved_caller(Instant successor_time) {
       counts.expected_packets[0] += outage / kAssumedAudioInterval;
       counts.estimated_packets[0] += outage / kAssumedAudioInterval;
       counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, outage / 1ms);
+    }
+    if (contact_time < successor_time) {
+      for (size_t index = 0; index < kLayerCount; ++index) {
+        counts.on_time_packets[index] -= unconfirmed_counts_[index];
+        counts.estimated_packets[index] += unconfirmed_counts_[index];
+      }
+      if (unconfirmed_counts_[0] > 0)
+        counts.longest_audio_gap_ms =
+            std::max<uint32_t>(counts.longest_audio_gap_ms, (successor_time - contact_time) / 1ms);
     }
     const Instant end_time =
         successor_time > context_.start_time ? std::clamp(successor_time, heartbeat_time_, now) : now;
@@ -185,7 +194,10 @@ bool ProxyCaller::send_compressed_packet(Packet& packet, const MessageOptions& /
 Bytes ProxyCaller::pop_payload(ClientSink& sink) {
   context_.now = worker_.now;
   while (const std::optional<ReceivedPacket> packet = receiver_.pop_packet()) {
-    if (sink.set_deadline(context_.now, packet->latest_handoff_time - kTurnAccessAllowance)) return packet->payload;
+    if (sink.set_deadline(context_.now, packet->latest_handoff_time - kTurnAccessAllowance)) {
+      ++unconfirmed_counts_[to_index(packet->layer)];
+      return packet->payload;
+    }
     receiver_.discard_popped_packet();
   }
   sink.clear_deadline();

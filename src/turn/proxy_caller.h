@@ -58,7 +58,10 @@ class ProxyCaller final : public CallerLink {
   // With is_hang_up, the peer and the control nodes learn that the participant has left. No other call follows.
   void detach_caller(bool is_hang_up);
   // In place of that, if the other relay serves the client. Its instance has started at successor_time.
-  void detach_moved_caller(Instant successor_time);
+  // If the client had become unreachable, contact_time is when it last was not, and otherwise kNever.
+  void detach_moved_caller(Instant successor_time, Instant contact_time);
+  // The client is reachable, so the payloads up to now count as delivered.
+  void confirm_deliveries() { unconfirmed_counts_ = {}; }
   void set_relays(const TurnTerms& terms);
   const AttachmentList& get_peer_relays() const { return peer_.get_relays(); }
   // The other relay's instance knows the peer at these relays. If both participants move at once, each new instance
@@ -114,6 +117,7 @@ class ProxyCaller final : public CallerLink {
   CallContext context_;
   FlowCipher cipher_;
   std::array<uint32_t, kSealedStreamCount> sent_counts_{};
+  std::array<uint32_t, kLayerCount> unconfirmed_counts_{};
   BundleClassifier classifier_;
   VideoShaper shaper_;
   Presence presence_;

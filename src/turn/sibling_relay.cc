@@ -35,26 +35,40 @@ void SiblingRelay::set_terms(const TurnTerms& terms) {
   for (const RelayId relay : terms.relays) {
     if (relay != worker_.shared.config.self.id) id = relay;
   }
-  if (id == id_) return;
+  if (std::exchange(predecessor_id_, terms.former_relay) == terms.former_relay && id == id_) return;
   former_id_ = std::exchange(id_, id);
   replacement_time_ = worker_.now;
   notice_time_ = kDistantPast;
 }
 
-void SiblingRelay::send_notice(const ServingNotice& notice) {
+void SiblingRelay::send_notice(ServingNotice notice) {
+  send_notice_to(id_, notice);
+  if (worker_.now - replacement_time_ >= kFormerSiblingLifetime) return;
+  if (former_id_ != id_ && former_id_ != predecessor_id_) send_notice_to(former_id_, notice);
+  notice.former_relay = predecessor_id_;
+  send_notice_to(predecessor_id_, notice);
+}
+
+void SiblingRelay::send_notice_to(RelayId relay, const ServingNotice& notice) {
+  if (relay == kNoRelay) return;
   const ByteVector body = encode_message(notice);
   const Route route{worker_.shared.config.self.id};
   const Packet packet{{.stream = Stream::kReport, .sender = peer_index_, .call_id = call_id_, .route = route}, body};
-  forward_packet(packet);
-  if (worker_.now - replacement_time_ < kFormerSiblingLifetime) forward_packet_to(former_id_, packet);
+  forward_packet_to(relay, packet);
 }
 
-std::optional<ServingNotice> SiblingRelay::receive_notice(const Packet& packet) {
-  if (packet.header.route.front() != id_) return std::nullopt;
+std::optional<ServingNotice> SiblingRelay::receive_notice(const Packet& packet, Instant serving_time) {
   std::optional<ServingNotice> notice = decode_message<ServingNotice>(packet.body);
   if (!notice) return std::nullopt;
+  const Instant start_time = notice->uptime_ms ? worker_.now - *notice->uptime_ms * 1ms : kDistantPast;
+  if (const RelayId sender = packet.header.route.front(); sender != id_) {
+    if (notice->former_relay != worker_.shared.config.self.id || start_time <= serving_time) return std::nullopt;
+    // Without a check of the peer, the old standby does not take over when this relay stops.
+    send_notice_to(std::exchange(id_, sender), {});
+    replacement_time_ = kDistantPast;
+  }
   notice_time_ = notice->kind == ServingNotice::Kind::kServing ? worker_.now : kDistantPast;
-  start_time_ = notice->uptime_ms ? worker_.now - *notice->uptime_ms * 1ms : kDistantPast;
+  start_time_ = start_time;
   incarnation_ = find_incarnation();
   is_stopping_ = notice->is_stopping;
   return notice;
@@ -72,6 +86,11 @@ void SiblingRelay::forward_packet_to(RelayId relay, Packet packet) {
 }
 
 bool SiblingRelay::is_serving() const { return worker_.now - notice_time_ < kNoticeLifetime; }
+
+bool SiblingRelay::has_predecessor() {
+  return predecessor_id_ != kNoRelay && worker_.now - replacement_time_ < kFormerSiblingLifetime &&
+         notice_time_ == kDistantPast && !is_unreachable(predecessor_id_);
+}
 
 std::optional<uint16_t> SiblingRelay::find_incarnation() const {
   const NodeIndex node = worker_.topology->get_directory().find_node(id_);

@@ -14,7 +14,8 @@ struct ServingNotice {
     kServing,
     // The sender is the primary and has a new session, as after its restart. A sibling that serves says so at once.
     kJoining,
-    // The client has released its allocations at the sender without using one. A sibling that has one serves it.
+    // The client has used no allocation of the sender, and has released them, or the sender stops. A sibling that has
+    // one serves it.
     kLeaving,
   };
 
@@ -30,10 +31,15 @@ struct ServingNotice {
   std::optional<uint32_t> uptime_ms;
   // As the sender knows them, the peer's primary first.
   AttachmentList peer_relays;
+  // The client does not answer the sender. A sibling that it answers takes over.
+  bool is_client_unreachable = false;
+  // TurnTerms::former_relay of the sender. That relay takes the sender for its sibling.
+  RelayId former_relay = kNoRelay;
 
   auto tie_fields() {
     return std::tuple(field<1>(peer_check), field<2>(requests_takeover), field<3>(is_steered), field<4>(is_stopping),
-                      field<5>(kind), field<6>(uptime_ms), field<7>(peer_relays));
+                      field<5>(kind), field<6>(uptime_ms), field<7>(peer_relays), field<8>(is_client_unreachable),
+                      field<9>(former_relay));
   }
 };
 
@@ -45,14 +51,17 @@ class SiblingRelay {
   void set_terms(const TurnTerms& terms);
   bool has_relay() const { return id_ != kNoRelay; }
 
-  void send_notice(const ServingNotice& notice);
+  void send_notice(ServingNotice notice);
   // A notice travels like a report to the participant, from the epoch 0 that no instance has.
   static bool is_notice(const PacketHeader& header) { return header.epoch == 0; }
-  std::optional<ServingNotice> receive_notice(const Packet& packet);
+  // serving_time is when this relay began to serve the client, or kNever.
+  std::optional<ServingNotice> receive_notice(const Packet& packet, Instant serving_time);
   // Drops a packet that has crossed the sibling, or cannot reach it.
   void forward_packet(const Packet& packet) { forward_packet_to(id_, packet); }
 
   bool is_serving() const;
+  // Whether the client is being served by a relay of an earlier credential, which its ICE restart will leave.
+  bool has_predecessor();
   // It serves, but refuses the allocations of an ICE restart.
   bool is_stopping() const { return is_serving() && is_stopping_; }
   // When the instance with which it serves has started; kDistantPast if there is none, or that is unknown.
@@ -69,6 +78,7 @@ class SiblingRelay {
 
  private:
   void forward_packet_to(RelayId relay, Packet packet);
+  void send_notice_to(RelayId relay, const ServingNotice& notice);
   bool has_restarted() const;
   std::optional<uint16_t> find_incarnation() const;
   bool is_unreachable(RelayId relay);
@@ -80,6 +90,8 @@ class SiblingRelay {
   RelayId id_ = kNoRelay;
   // It gets notices for a while after it was replaced, because it may be the one that serves.
   RelayId former_id_ = kNoRelay;
+  // So does TurnTerms::former_relay.
+  RelayId predecessor_id_ = kNoRelay;
   Instant replacement_time_ = kDistantPast;
   AttachmentList peer_relays_;
   bool peer_uses_turn_ = false;

@@ -30,6 +30,8 @@ constexpr Duration kNoticeReplyTime = 500ms;
 constexpr Duration kMinStallDuration = 300ms;
 // Closing a connection sends RTCP and a DTLS alert, which a release on another allocation can overtake by this much.
 constexpr Duration kMaxCloseDuration = 1s;
+// If the client returns to both relays at once, the sibling says so within this time of a response to this relay.
+constexpr Duration kRevocationTime = 30ms;
 // Several times the usual size. A notice with a larger check might not fit a message of the trunk.
 constexpr size_t kMaxCheckSize = 1024;
 constexpr uint8_t kDtlsHandshakeType = 22;
@@ -50,11 +52,12 @@ TurnSession::TurnSession(Worker& worker, TurnGrant grant, std::vector<TurnSessio
       sibling_(worker, grant_) {
   poll_time_ = worker.now;
   relay_index_ = find_relay_index(worker, grant_.terms);
-  if (relay_index_ == 0) {
+  const bool awaits_client = relay_index_ == 0 && !sibling_.has_predecessor();
+  if (awaits_client) {
     ringing_time_ = worker.now + (sibling_.has_relay() ? kNoticeReplyTime : 0ms);
     sibling_.send_notice({.kind = ServingNotice::Kind::kJoining});
   }
-  enter_state(relay_index_ == 0 ? State::kServing : State::kStandby);
+  enter_state(awaits_client ? State::kServing : State::kStandby);
 }
 
 void TurnSession::adopt_grant(const TurnGrant& grant) {
@@ -118,9 +121,10 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
     data_time_ = arrival_time;
     if (is_rtp_or_rtcp(payload)) periodic_payload_time_ = now;
     if (state_ != State::kServing) enter_state(State::kServing);
-  } else if (!receive_stun({&allocation, peer}, payload)) {
-    return;
   }
+  const bool is_for_peer = !is_stun(payload) || receive_stun({&allocation, peer}, payload);
+  record_contact(is_media);
+  if (!is_for_peer) return;
   if (arrival_time - std::exchange(payload_time_, std::max(payload_time_, arrival_time)) >= kClientSilenceTime) {
     has_served_ = true;
     ringing_time_ = kNever;
@@ -132,6 +136,15 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
 bool TurnSession::receive_stun(const IcePair& pair, Bytes payload) {
   const Instant now = worker_.now;
   const std::optional<StunMessage> message = decode_ice_message(payload);
+  if (message && message->is_response() && !has_successor()) reachability_.record_response();
+  if (message && ReachabilityMonitor::is_probe_response(*message)) {
+    if (is_probing_for_sibling() && probe_response_time_ == kNever) {
+      probe_response_time_ = now;
+      update_time_ = now + kRevocationTime - kUpdateInterval;
+      request_poll();
+    }
+    return false;
+  }
   if (message && message->message_class == StunClass::kSuccess) pairs_.record_response(pair);
   if (message && !message->is_response()) {
     const Duration interval = now - std::exchange(check_time_, now);
@@ -160,7 +173,8 @@ bool TurnSession::intercept_packet(const Packet& packet) {
   if (SiblingRelay::is_notice(packet.header)) {
     // It may have waited through the stall.
     if (state_ != State::kStandby && worker_.now - resume_time_ < kMinStallDuration) return true;
-    if (std::optional<ServingNotice> notice = sibling_.receive_notice(packet)) handle_notice(std::move(*notice));
+    const Instant serving_time = state_ != State::kStandby ? caller_->get_start_time() : kNever;
+    if (auto notice = sibling_.receive_notice(packet, serving_time)) handle_notice(std::move(*notice));
   } else if (state_ != State::kStandby) {
     // An SDK seals for the sibling's instance from its first report on, but keeps an egress that answers.
     const bool may_have_successor = worker_.should_move_callers() || sibling_.is_serving();
@@ -203,7 +217,15 @@ void TurnSession::handle_notice(ServingNotice notice) {
     if (const auto check = decode_ice_message(peer_check_); check && notice.is_steered) pairs_.adopt_generation(*check);
     if (notice.requests_takeover && (notice.is_stopping || !worker_.should_move_callers()))
       next_state_ = State::kTakingOver;
-  } else if (!notice.requests_takeover && (!is_client_active || has_only_checks)) {
+    if (!is_probing_for_sibling()) {
+      probe_response_time_ = kNever;
+      if (notice.is_client_unreachable) {
+        update_time_ = kDistantPast;
+        request_poll();
+      }
+    }
+    probe_end_time_ = notice.is_client_unreachable ? worker_.now + kTakeoverTime : kDistantPast;
+  } else if (!notice.requests_takeover && !notice.is_client_unreachable && (!is_client_active || has_only_checks)) {
     next_state_ = State::kStandby;
   }
 }
@@ -248,14 +270,26 @@ void TurnSession::enter_state(State state) {
     peer_check_.clear();
     ringing_time_ = kNever;
   }
-  if (caller_ != nullptr)
-    has_moved ? caller_->detach_moved_caller(sibling_.get_start_time()) : caller_->detach_caller(false);
+  if (caller_ != nullptr) has_moved ? detach_moved_caller() : caller_->detach_caller(false);
   inherited_username_ = get_username(peer_check_);
-  using enum ProxyCaller::Succession;
-  const bool is_handover = sibling_.is_serving() && !sibling_.detect_failure();
-  caller_ = &ProxyCaller::attach_caller(worker_, grant_,
-                                        peer_check_.empty() ? kNone : (is_handover ? kHandover : kFailover), *this);
+  caller_ = &ProxyCaller::attach_caller(worker_, grant_, select_succession(), *this);
+  reachability_ = {};
+  unreachable_time_ = kNever;
+  probe_end_time_ = kDistantPast;
   update_presence();
+}
+
+ProxyCaller::Succession TurnSession::select_succession() {
+  using enum ProxyCaller::Succession;
+  if (state_ != State::kStandby && sibling_.has_predecessor()) return kHandover;
+  if (peer_check_.empty()) return kNone;
+  return sibling_.is_serving() && !sibling_.detect_failure() && worker_.now >= probe_end_time_ ? kHandover : kFailover;
+}
+
+void TurnSession::detach_moved_caller() {
+  const Instant successor_time = sibling_.get_start_time();
+  caller_->detach_moved_caller(successor_time,
+                               unreachable_time_ <= successor_time ? reachability_.get_contact_time() : kNever);
 }
 
 void TurnSession::update_state() {
@@ -265,14 +299,36 @@ void TurnSession::update_state() {
   if (state_ == State::kStandby) {
     // No packet of the peer arrives if its relay has failed too.
     has_sibling_failed_ = pairs_.is_steered() && sibling_.confirm_failure();
-    if (has_sibling_failed_ && !peer_check_.empty()) enter_state(State::kTakingOver);
+    const bool reaches_client = is_probing_for_sibling() && probe_response_time_ <= now - kRevocationTime;
+    if ((has_sibling_failed_ || reaches_client) && !peer_check_.empty()) enter_state(State::kTakingOver);
   } else if (is_client_lost()) {
     enter_state(State::kStandby);
   } else if (state_ == State::kTakingOver && now - state_time_ > kTakeoverTime) {
     enter_state(is_offer_unanswered() ? State::kStandby : State::kServing);
   }
+  update_reachability();
   update_presence();
 }
+
+void TurnSession::record_contact(bool is_media) {
+  if (state_ == State::kStandby || has_successor()) return;
+  reachability_.record_payload(worker_.now, is_media);
+  if (!reachability_.awaits_response()) caller_->confirm_deliveries();
+  if (unreachable_time_ != kNever) update_reachability();
+}
+
+// Only a steered client can follow a takeover.
+void TurnSession::update_reachability() {
+  if (state_ == State::kStandby || !pairs_.is_steered() || has_successor()) return;
+  const bool is_unreachable =
+      worker_.now - resume_time_ >= kMinStallDuration && reachability_.is_unreachable(worker_.now);
+  if (is_unreachable == (unreachable_time_ != kNever)) return;
+  unreachable_time_ = is_unreachable ? worker_.now : kNever;
+  owes_notice_ = true;
+  send_notice();
+}
+
+bool TurnSession::is_probing_for_sibling() const { return worker_.now < probe_end_time_; }
 
 bool TurnSession::has_successor() const { return sibling_.get_start_time() > caller_->get_start_time(); }
 
@@ -313,7 +369,7 @@ void TurnSession::update_presence() {
   // The notices of a sibling that has taken over during a stall can follow the client's checks of this relay.
   const bool may_have_moved = data_time_ < resume_time_ && worker_.now - resume_time_ < kClientSilenceTime;
   // If the peer moves too, its old instance would return to this one, and both clients would keep their old pairs.
-  const bool is_handed_over = has_successor() && worker_.should_move_callers();
+  const bool is_handed_over = has_successor() && (worker_.should_move_callers() || unreachable_time_ != kNever);
   caller_->set_presence({.is_primary = is_in_use || is_ringing || invites_peer,
                          .sends_reports = (is_in_use && !is_silent && !is_handed_over) || invites_peer,
                          .is_client_silent = is_silent || has_only_checks,
@@ -331,7 +387,7 @@ bool TurnSession::must_end_for_drain() const {
 
 bool TurnSession::end_session() {
   if (sibling_.is_serving() && !caller_->has_ended()) {
-    caller_->detach_moved_caller(sibling_.get_start_time());
+    detach_moved_caller();
     return true;
   }
   const bool is_hang_up = allocations_.empty() && release_time_ != kNever;
@@ -381,6 +437,8 @@ void TurnSession::deliver_payload(Bytes payload, DatagramSink& sink) {
   if (message && !message->is_response() && payload.size() <= kMaxCheckSize &&
       (peer_check_.empty() || pair == pairs_.get_data_pair()))
     store_peer_check(*message, payload);
+  if (message && !message->is_response() && pair == pairs_.get_data_pair() && !has_successor())
+    reachability_.record_check(worker_.now);
   send_on_pair(pair, payload, sink);
 }
 
@@ -400,7 +458,9 @@ void TurnSession::send_on_pair(const IcePair& pair, Bytes payload, DatagramSink&
 
 void TurnSession::send_periodic_messages(DatagramSink& sink) {
   const Instant now = worker_.now;
+  send_probes(sink);
   if (state_ != State::kStandby) {
+    offer_ringing_client();
     send_notice();
     if (state_ != State::kTakingOver || !pairs_.has_open_offer()) return;
     for (const IcePair& pair : pairs_.list_offered_pairs()) send_on_pair(pair, peer_check_, sink);
@@ -411,6 +471,25 @@ void TurnSession::send_periodic_messages(DatagramSink& sink) {
     SeededEntropy(worker_.random()).fill_bytes(keepalive.transaction_id);
     for (const IcePair& pair : pairs_.list_standby_pairs()) send_on_pair(pair, encode_stun(keepalive), sink);
   }
+}
+
+void TurnSession::send_probes(DatagramSink& sink) {
+  if (!pairs_.is_steered()) return;
+  if (is_probing_for_sibling()) {
+    for (const IcePair& pair : pairs_.list_standby_pairs()) send_on_pair(pair, ReachabilityMonitor::make_probe(), sink);
+  } else if (state_ != State::kStandby && sibling_.has_relay() && !has_successor() &&
+             reachability_.needs_probe(worker_.now)) {
+    send_on_pair(pairs_.get_data_pair(), ReachabilityMonitor::make_probe(), sink);
+  }
+}
+
+// A client that has sent nothing yet needs only the candidates of the sibling, which answers if it has any.
+void TurnSession::offer_ringing_client() {
+  if (!worker_.is_draining() || ringing_time_ == kNever || has_delivered_ ||
+      worker_.now - notice_time_ < kNoticeInterval)
+    return;
+  notice_time_ = worker_.now;
+  sibling_.send_notice({.kind = ServingNotice::Kind::kLeaving});
 }
 
 void TurnSession::send_notice() {
@@ -428,7 +507,8 @@ void TurnSession::send_notice() {
        .is_steered = pairs_.is_steered(),
        .is_stopping = worker_.is_draining(),
        .uptime_ms = (now - caller_->get_start_time()) / 1ms,
-       .peer_relays = peer_relays});
+       .peer_relays = peer_relays,
+       .is_client_unreachable = unreachable_time_ != kNever});
 }
 
 }  // namespace wovenline

@@ -6,6 +6,7 @@
 #include "common/token_bucket.h"
 #include "turn/ice_pair_selector.h"
 #include "turn/proxy_caller.h"
+#include "turn/reachability_monitor.h"
 #include "turn/sibling_relay.h"
 
 namespace wovenline {
@@ -54,6 +55,8 @@ class TurnSession final : ProxyCaller::Listener {
   // Returns false if the peer need not get payload, which is STUN.
   bool receive_stun(const IcePair& pair, Bytes payload);
   void enter_state(State state);
+  ProxyCaller::Succession select_succession();
+  void detach_moved_caller();
   bool must_end_for_drain() const;
   // Returns false while the sibling may yet say that the client has an allocation there.
   bool end_session();
@@ -65,6 +68,9 @@ class TurnSession final : ProxyCaller::Listener {
   bool sends_periodically() const;
   bool is_client_lost() const;
   void update_presence();
+  void record_contact(bool is_media);
+  void update_reachability();
+  bool is_probing_for_sibling() const;
   // These two are for kStandby. header is that of a packet of the peer.
   bool accepts_check();
   bool needs_takeover(const PacketHeader& header);
@@ -72,6 +78,8 @@ class TurnSession final : ProxyCaller::Listener {
   void store_peer_check(const StunMessage& check, Bytes bytes);
   void send_on_pair(const IcePair& pair, Bytes payload, DatagramSink& sink);
   void send_periodic_messages(DatagramSink& sink);
+  void send_probes(DatagramSink& sink);
+  void offer_ringing_client();
   void send_notice();
 
   Worker& worker_;
@@ -92,6 +100,10 @@ class TurnSession final : ProxyCaller::Listener {
   bool has_delivered_ = false;
   // kNever unless the client may be closing its connection.
   Instant release_time_ = kNever;
+  // Of this instance.
+  ReachabilityMonitor reachability_;
+  // Since when the sibling has been told that the client is unreachable; kNever while it is not.
+  Instant unreachable_time_ = kNever;
   IcePairSelector pairs_;
 
   TurnGrant grant_;
@@ -119,6 +131,10 @@ class TurnSession final : ProxyCaller::Listener {
   // Since when the client has sent checks to this standby while the sibling was not serving.
   Instant unanswered_check_time_ = kNever;
   Instant check_time_ = kDistantPast;
+  // The sibling cannot reach the client, so this standby probes it until then.
+  Instant probe_end_time_ = kDistantPast;
+  // Of the first response to those probes.
+  Instant probe_response_time_ = kNever;
   // The sibling has asked for a notice.
   bool owes_notice_ = false;
   // The peer's primary, as of the last notice that this relay has sent.

@@ -17,9 +17,10 @@ std::string derive_password(const Grant& grant) {
 }  // namespace
 
 TurnCredential issue_turn_credential(const Ticket& ticket, const PayloadTypeSet& audio_payload_types,
-                                     bool peer_uses_turn, const MeshKeys& keys) {
+                                     bool peer_uses_turn, const MeshKeys& keys, RelayId serving_relay) {
   TurnTerms terms{ticket.end_to_end_key, {}, ticket.peer_relays, audio_payload_types, peer_uses_turn};
   for (const RelayContact& contact : ticket.relays) terms.relays.push_back(contact.id);
+  if (!terms.relays.contains(serving_relay)) terms.former_relay = serving_relay;
   Grant grant = open_grant(ticket.sealed_grant, keys).value();
   grant.unknown_fields = encode_message(terms);
   const KeyId key_id = ticket.sealed_grant[1];

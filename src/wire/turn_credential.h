@@ -17,12 +17,14 @@ struct TurnTerms {
   AttachmentList peer_relays;
   PayloadTypeSet audio_payload_types;
   bool peer_uses_turn = false;
+  // The relay that served the participant when the credential was issued, if it is not among relays.
+  RelayId former_relay = kNoRelay;
 
   bool is_well_formed() const { return !relays.empty() && !peer_relays.empty(); }
   // They are sealed as further fields of the Grant, which leaves these numbers unused.
   auto tie_fields() {
     return std::tuple(field<32>(end_to_end_key), field<33>(relays), field<34>(peer_relays),
-                      field<35>(audio_payload_types.bits), field<36>(peer_uses_turn));
+                      field<35>(audio_payload_types.bits), field<36>(peer_uses_turn), field<37>(former_relay));
   }
 };
 
@@ -33,7 +35,7 @@ struct TurnCredential {
 
 // keys opens the grant of ticket. The credential is valid at the first kMaxTurnRelayCount relays of ticket.
 TurnCredential issue_turn_credential(const Ticket& ticket, const PayloadTypeSet& audio_payload_types,
-                                     bool peer_uses_turn, const MeshKeys& keys);
+                                     bool peer_uses_turn, const MeshKeys& keys, RelayId serving_relay = kNoRelay);
 
 struct TurnGrant {
   Grant grant;

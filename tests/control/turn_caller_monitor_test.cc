@@ -51,6 +51,13 @@ TEST_F(TurnCallerMonitorTest, CrashIsReportedOnceAndEndsAtAnotherRelay) {
   EXPECT_THAT(collect_reasons(30s), ElementsAre(StatusReason::kNone));
 }
 
+TEST_F(TurnCallerMonitorTest, GetNamesTheServingRelayUntilItFails) {
+  EXPECT_THAT(execute_request({CallMethod::kGet, "call-0"}).turn_relays, ElementsAre(kNoRelay, 1));
+  mesh_.set_running(1, false);
+  run_for(2s);
+  EXPECT_THAT(execute_request({CallMethod::kGet, "call-0"}).turn_relays, ElementsAre(kNoRelay, kNoRelay));
+}
+
 TEST_F(TurnCallerMonitorTest, PauseEndsWithTheNextListing) {
   mesh_.set_running(1, false);
   EXPECT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));

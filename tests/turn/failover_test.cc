@@ -200,6 +200,78 @@ TEST_F(TurnFailoverTest, StandbyServesAClientThatIsCutOffFromItsPrimary) {
   EXPECT_TRUE(is_check_answered(standby_, peer_.relayed_address));
 }
 
+// The client answers probes at both relays.
+class TurnAccessCutTest : public TurnFailoverTest {
+ protected:
+  void SetUp() override {
+    primary_.rejects_invalid_checks = standby_.rejects_invalid_checks = true;
+    TurnFailoverTest::SetUp();
+    primary_.send_channel_data(encode_stun(decode_stun(peer_check_).value().make_response()));
+    send_media(mesh_, {&primary_, &peer_}, 100ms);
+  }
+};
+
+TEST_F(TurnAccessCutTest, StandbyTakesOverAClientThatItsHealthyPrimaryCannotReach) {
+  mesh_.link_filter = [&](const auto& datagram) {
+    return datagram.source != primary_.address && datagram.destination != primary_.address;
+  };
+  send_media(mesh_, {&primary_, &peer_}, 560ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 4s);
+  ASSERT_EQ(standby_.refresh_allocation(0), kNone);
+  const CallQuality first = take_sessions(1).at(0);
+  EXPECT_EQ(first.session.end, SessionEnd::kMoved);
+  EXPECT_THAT(first.counts.longest_audio_gap_ms, testing::AllOf(testing::Ge(350), testing::Le(600)));
+  EXPECT_NEAR(first.counts.on_time_packets[0], count_packets({&primary_}), 1);
+}
+
+TEST_F(TurnAccessCutTest, StandbyTakesOverIfOnlyTheDirectionToTheClientIsCut) {
+  mesh_.link_filter = [&](const auto& datagram) { return datagram.destination != primary_.address; };
+  peer_.send_channel_data(peer_check_);
+  send_media(mesh_, {&primary_, &peer_}, 1300ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 4s);
+  EXPECT_GE(count_packets({&standby_}), 200);
+}
+
+TEST_F(TurnAccessCutTest, NeitherAHoldNorAnOutageOfTheClientsOwnLinkMovesIt) {
+  for (const Duration outage : {380ms, 450ms, 520ms, 1s + 0ms, 2s + 30ms}) {
+    mesh_.link_filter = [&](const auto& datagram) {
+      return std::ranges::none_of(std::array{primary_.address, standby_.address}, [&](const SocketAddress& address) {
+        return datagram.source == address || datagram.destination == address;
+      });
+    };
+    send_media(mesh_, {&primary_, &peer_}, outage);
+    mesh_.link_filter = [](const auto&) { return true; };
+    send_media(mesh_, {&primary_, &peer_}, 1s);
+  }
+  peer_.deliveries.clear();
+  send_media(mesh_, {&peer_}, 3s);
+  EXPECT_FALSE(has_arrived(standby_, peer_check_));
+  EXPECT_TRUE(peer_.deliveries.empty());
+}
+
+TEST_F(TurnFailoverTest, IceRestartToAnotherPairOfRelaysIsRecordedAsAMoveAndDegradesNobody) {
+  const TurnCredential credential = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {4, 2}, {2}), true, 1);
+  TurnTestClient& successor = add_allocation(4, primary_, credential);
+  ASSERT_EQ(successor.bind_channel(peer_.relayed_address), kNone);
+  send_media(mesh_, {&primary_, &peer_}, 2s);
+  successor.send_channel_data(make_check("peer2:own2", 3));
+  send_media(mesh_, {&primary_, &peer_}, 100ms);
+  send_media(mesh_, {&successor, &peer_}, 13s);
+  EXPECT_EQ(count_packets({&primary_, &successor}), 905);
+  const LoadReport report = mesh_.get_relay(1).build_load_report();
+  EXPECT_TRUE(report.status_changes.empty());
+  const CallQuality& record = report.ended_calls.at(0);
+  EXPECT_EQ(record.session.end, SessionEnd::kMoved);
+  EXPECT_EQ(record.counts.expected_packets, record.counts.on_time_packets);
+  // The old standby stays out of the call.
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&successor, &peer_}, 2s);
+  EXPECT_FALSE(has_arrived(standby_, peer_check_));
+  for (const RelayId relay : {2, 4}) EXPECT_FALSE(has_reported_degradation(relay)) << relay;
+}
+
 TEST_F(TurnFailoverTest, SilentClientIsReportedAndThenRecordedAsLost) {
   send_media(mesh_, {&peer_}, 7s);
   EXPECT_EQ(mesh_.get_relay(1).build_load_report().status_changes.at(0).reason, StatusReason::kNoRelay);
@@ -692,7 +764,7 @@ class TurnRingingTest : public testing::Test {
   }
 
   TurnMesh mesh_{"abab"};
-  const MemoryMesh::Caller& peer_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, {2}, {1, 3}));
+  MemoryMesh::Caller& peer_ = mesh_.add_caller(mesh_.issue_ticket(5, 1, {2}, {1, 3}));
   const TurnCredential credential_ = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1, 3}, {2}), false);
   TurnTestClient& primary_ = mesh_.add_client(1, credential_);
   TurnTestClient& standby_ = mesh_.add_client(3, credential_);
@@ -717,6 +789,24 @@ TEST_F(TurnRingingTest, NeitherParticipantHasAFalseStatus) {
   EXPECT_EQ(peer_.client->get_status(), CallStatus::kConnected);
   for (const RelayId relay : {1, 2, 3})
     EXPECT_TRUE(mesh_.get_relay(relay).build_load_report().status_changes.empty()) << relay;
+}
+
+TEST_F(TurnRingingTest, DrainLeavesTheClientToItsStandby) {
+  peer_.payload_sizes = {};
+  mesh_.run_for(6s);
+  mesh_.get_relay(1).begin_drain();
+  mesh_.run_for(4s);
+  EXPECT_EQ(mesh_.get_relay(1).build_load_report().ended_calls.at(0).session.end, SessionEnd::kMoved);
+  ASSERT_EQ(standby_.bind_channel(SocketAddress::parse_text("192.0.2.99:5004").value()), kNone);
+  send_media(mesh_, {&standby_}, 3s);
+  EXPECT_EQ(peer_.client->get_status(), CallStatus::kConnected);
+}
+
+TEST_F(TurnRingingTest, ClientDoesNotProlongADrain) {
+  peer_.client.reset();
+  mesh_.get_relay(1).begin_drain();
+  mesh_.run_for(4s);
+  EXPECT_TRUE(mesh_.get_relay(1).is_drained());
 }
 
 TEST_F(TurnRingingTest, SimultaneousReleasesAreAHangUp) {

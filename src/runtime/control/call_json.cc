@@ -125,7 +125,7 @@ HttpResponse make_call_response(const CallReply& reply, const MeshKeys& keys, st
     if (!record.participants[index].turn_audio_types)
       return fmt::format(R"({{"id":{},"ticket":"{}"}})", id, encode_ticket(tickets[index]));
     return fmt::format(R"({{"id":{},"ice_servers":{}}})", id,
-                       dump_json(describe_ice_servers(record, tickets[index], keys, turn_tls_address)));
+                       dump_json(describe_ice_servers(reply, tickets[index], keys, turn_tls_address)));
   };
   return {.status = status,
           .body = fmt::format(R"({{"call_id":{},"participants":[{},{}]}})", dump_json(record.call_name),

@@ -56,11 +56,13 @@ std::optional<std::optional<PayloadTypeSet>> read_transport(const json& particip
   return audio_types;
 }
 
-json describe_ice_servers(const CallRecord& record, const Ticket& ticket, const MeshKeys& keys,
+json describe_ice_servers(const CallReply& reply, const Ticket& ticket, const MeshKeys& keys,
                           std::string_view turn_tls_address) {
+  const CallRecord& record = reply.record;
   const TurnCredential credential =
       issue_turn_credential(ticket, record.participants[ticket.participant].turn_audio_types.value(),
-                            record.participants[ticket.participant ^ 1].turn_audio_types.has_value(), keys);
+                            record.participants[ticket.participant ^ 1].turn_audio_types.has_value(), keys,
+                            reply.turn_relays[ticket.participant]);
   json servers = json::array();
   for (size_t index = 0; index < std::min(ticket.relays.size(), kMaxTurnRelayCount); ++index) {
     servers.push_back({{"urls", list_urls(ticket.relays[index], turn_tls_address)},

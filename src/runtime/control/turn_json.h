@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "control/call_record.h"
+#include "control/call_reply.h"
 
 namespace wovenline {
 
@@ -12,7 +12,7 @@ std::optional<std::optional<PayloadTypeSet>> read_transport(const nlohmann::json
                                                             bool is_put);
 
 // The iceServers of an RTCConfiguration, for the TURN participant of ticket. See ControlConfig::turn_tls_address.
-nlohmann::json describe_ice_servers(const CallRecord& record, const Ticket& ticket, const MeshKeys& keys,
+nlohmann::json describe_ice_servers(const CallReply& reply, const Ticket& ticket, const MeshKeys& keys,
                                     std::string_view turn_tls_address);
 
 }  // namespace wovenline

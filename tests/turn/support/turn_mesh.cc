@@ -82,10 +82,10 @@ std::vector<RelayConfig> TurnMesh::make_configs(TurnServerList& list, std::strin
   return configs;
 }
 
-TurnCredential TurnMesh::make_credential(const Ticket& ticket, bool peer_uses_turn) {
+TurnCredential TurnMesh::make_credential(const Ticket& ticket, bool peer_uses_turn, RelayId serving_relay) {
   PayloadTypeSet audio_types;
   audio_types.add_type(kAudioType);
-  return issue_turn_credential(ticket, audio_types, peer_uses_turn, MeshKeys{{{1, {7}}}});
+  return issue_turn_credential(ticket, audio_types, peer_uses_turn, MeshKeys{{{1, {7}}}}, serving_relay);
 }
 
 TurnTestClient& TurnMesh::add_client(RelayId relay, const TurnCredential& credential) {
@@ -116,6 +116,11 @@ bool TurnMesh::route_datagram(Datagram& datagram) {
     return true;
   }
   if (is_channel_data(datagram.bytes)) {
+    const std::optional<StunMessage> check = decode_stun(Bytes(datagram.bytes).subspan(kChannelHeaderSize));
+    if (client->rejects_invalid_checks && check && check->message_class == StunClass::kRequest && !check->username) {
+      client->send_channel_data(encode_stun(check->make_response(StunError::kBadRequest)));
+      return false;
+    }
     client->deliveries.push_back({datagram.arrival_time,
                                   client->channel_peer,
                                   {datagram.bytes.begin() + kChannelHeaderSize, datagram.bytes.end()}});

@@ -41,6 +41,8 @@ struct TurnTestClient {
   // Of the last bind_channel.
   SocketAddress channel_peer;
   uint32_t transaction_count = 0;
+  // Like an ICE agent, it answers a Binding request without a username with an error.
+  bool rejects_invalid_checks = false;
   std::vector<ByteVector> responses;
   std::vector<Delivery> deliveries;
 };
@@ -59,7 +61,8 @@ class TurnMesh : TurnServerList, public MemoryMesh {
   // Relay i + 1 is in the region regions[i].
   explicit TurnMesh(std::string_view regions, size_t worker_count = 1);
 
-  static TurnCredential make_credential(const Ticket& ticket, bool peer_uses_turn = true);
+  static TurnCredential make_credential(const Ticket& ticket, bool peer_uses_turn = true,
+                                        RelayId serving_relay = kNoRelay);
   TurnTestClient& add_client(RelayId relay, const TurnCredential& credential);
   // Clients at relay 1 and relay 2, each with a channel to the other.
   std::pair<TurnTestClient&, TurnTestClient&> add_turn_call(CallId call_id, Duration credential_lifetime = 24h);

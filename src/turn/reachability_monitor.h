@@ -1,0 +1,62 @@
+// Tells a TURN client that is cut off from one that has only stopped sending, by probing it.
+#pragma once
+
+#include <algorithm>
+
+#include "turn/stun_message.h"
+
+namespace wovenline {
+
+class ReachabilityMonitor {
+ public:
+  // An ICE agent answers a Binding request without a credential with error 400, and changes no state (RFC 5389,
+  // section 10.1.2).
+  static ByteVector make_probe() { return encode_stun({.transaction_id = kProbeId, .has_fingerprint = true}); }
+  static bool is_probe_response(const StunMessage& message) {
+    return message.is_response() && message.transaction_id == kProbeId;
+  }
+
+  // Any payload of the client.
+  void record_payload(Instant now, bool is_media) {
+    payload_time_ = now;
+    if (is_media) media_time_ = now;
+  }
+  // The client has got a check of the peer, which it must answer.
+  void record_check(Instant now) { check_time_ = std::min(check_time_, now); }
+  // It has answered a check or a probe.
+  void record_response() {
+    check_time_ = kNever;
+    has_responded_ = true;
+  }
+
+  bool needs_probe(Instant now) const { return is_overdue(now, kProbeDelay, kProbeDelay); }
+  bool is_unreachable(Instant now) const { return is_overdue(now, kSilenceTimeout, kResponseTimeout); }
+  bool awaits_response() const { return check_time_ != kNever; }
+  // When the client was last known to be reachable.
+  Instant get_contact_time() const { return std::min(payload_time_, check_time_); }
+
+ private:
+  static constexpr TransactionId kProbeId{'r', 'e', 'a', 'c', 'h', 'a', 'b', 'i', 'l', 'i', 't', 'y'};
+  // Above the longest audio frame, 120 ms.
+  static constexpr Duration kProbeDelay = 150ms;
+  static constexpr Duration kSilenceTimeout = 350ms;
+  // For a client that is still heard. Its link must lose eight probes or their responses in a row.
+  static constexpr Duration kResponseTimeout = 1s;
+  // A client that answers for this long without media is on hold, and its radio may sleep.
+  static constexpr Duration kMaxMediaPause = 2s;
+
+  bool is_overdue(Instant now, Duration silence_timeout, Duration response_timeout) const {
+    // The pair is not connected yet.
+    if (!has_responded_) return false;
+    return (media_time_ > payload_time_ - kMaxMediaPause && now - payload_time_ >= silence_timeout) ||
+           (awaits_response() && now - check_time_ >= response_timeout);
+  }
+
+  bool has_responded_ = false;
+  Instant payload_time_ = kNever;
+  Instant media_time_ = kDistantPast;
+  // Of the first unanswered check.
+  Instant check_time_ = kNever;
+};
+
+}  // namespace wovenline
