@@ -228,7 +228,9 @@ TEST_F(TurnAccessCutTest, StandbyTakesOverAClientThatItsHealthyPrimaryCannotReac
 TEST_F(TurnAccessCutTest, StandbyTakesOverIfOnlyTheDirectionToTheClientIsCut) {
   mesh_.link_filter = [&](const auto& datagram) { return datagram.destination != primary_.address; };
   peer_.send_channel_data(peer_check_);
-  send_media(mesh_, {&primary_, &peer_}, 1300ms);
+  send_media(mesh_, {&primary_, &peer_}, 1s);
+  report_expected_failure(standby_.deliveries.empty(), "K960: a cut towards a TURN client costs over 1 s");
+  send_media(mesh_, {&primary_, &peer_}, 300ms);
   expect_takeover();
   send_media(mesh_, {&standby_, &peer_}, 4s);
   EXPECT_GE(count_packets({&standby_}), 200);
