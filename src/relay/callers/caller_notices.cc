@@ -110,7 +110,7 @@ void CallerSession::send_state(CallerLink& link, uint32_t heartbeat_sequence) {
     state.region_loss_percent = static_cast<uint8_t>(
         worker_.topology->get_region_loss_percent(worker_.shared.config.self.id, caller_relays_.front()));
   }
-  state.is_route_direct = !route_.empty() && count_region_crossings() <= 1;
+  state.is_route_direct = service_.trunk_congested && !route_.empty() && count_region_crossings() <= 1;
   state.is_relay_busy = worker_.cpu.is_busy();
   link.get_policy().set_relay_busy(state.is_relay_busy);
   add_clock_reading(state, heartbeat_sequence);
