@@ -17,6 +17,8 @@ constexpr double kMinLossyTrunkShare = 0.85;
 // callers' links or on the trunks.
 constexpr double kMinHarmfulLoss = 0.2;
 constexpr double kMinSevereLoss = 0.25;
+// The repair of audio alone can hold a host at its limit with more loss than this, which no video would survive.
+constexpr double kMaxRandomLoss = 0.32;
 // One outage stays in the window for less than this.
 constexpr Duration kMinLossyTime = 1400ms;
 // The samples of an outage have less than this share of the rate that follows it.
@@ -64,11 +66,13 @@ bool is_loss_widespread(const HostSample& sample) {
          (sample.callers.active_count >= kMinCallerCount || exceeds_loss(sample.callers, kMinHarmfulLoss));
 }
 
-double compute_loss_fraction(const HostSample& sample) {
+LinkLossCounts merge_links(const HostSample& sample) {
   LinkLossCounts links = sample.callers;
   links.add_counts(sample.trunks);
-  return get_loss_fraction(links);
+  return links;
 }
+
+double compute_loss_fraction(const HostSample& sample) { return get_loss_fraction(merge_links(sample)); }
 
 }  // namespace
 
@@ -80,17 +84,17 @@ void PacketRateBudget::record_sample(Instant now, const HostSample& sample) {
   const bool is_lossy = has_widespread_loss && exceeds_loss(window, kMinHarmfulLoss);
   lossy_start_time_ = is_lossy ? std::min(lossy_start_time_, now) : kNever;
   if (!has_widespread_loss) lossless_rate_ = window.datagram_rate;
-  const double loss_fraction = compute_loss_fraction(window);
   if (now - refutation_time_ < kEvidenceLifetime) {
-    if (is_lossy) refutation_time_ = loss_fraction < loss_fraction_ * kMinLossRatio ? now : kDistantPast;
+    if (is_lossy) refutation_time_ = exceeds_loss(merge_links(window), max_refuted_loss_) ? kDistantPast : now;
   } else if (const std::optional<HostSample> overload = detect_overload(now); overload && limit_ > kAllAudioLimit) {
     stop_video(now, *overload);
   } else if (now - loss_time_ < kStopTime) {
     return;
   } else if (limit_ == kAllAudioLimit && is_refuted_by(window)) {
     limit_ = max_limit_ = kNoPriorityLimit;
+    max_refuted_loss_ = std::min(std::max(loss_fraction_, compute_loss_fraction(window)) * kMinLossRatio,
+                                 is_lossy_at_low_rate(window) ? 1 : kMaxRandomLoss);
     max_rate_.reset();
-    loss_fraction_ = std::max(loss_fraction_, loss_fraction);
     refutation_time_ = now;
   } else if (!is_lossy) {
     if (max_rate_ && now - adjustment_time_ > kAdjustmentInterval - kHostLossInterval / 2)
@@ -124,13 +128,17 @@ std::optional<HostSample> PacketRateBudget::detect_overload(Instant now) const {
   return now - lossy_start_time_ >= kMinLossyTime ? std::optional(window) : std::nullopt;
 }
 
+bool PacketRateBudget::is_lossy_at_low_rate(const HostSample& window) const {
+  return lossy_start_time_ != kNever && window.datagram_rate < kMaxRefutingShare * max_rate_.value_or(0);
+}
+
 // window has no video.
 bool PacketRateBudget::is_refuted_by(const HostSample& window) const {
-  const double share = window.datagram_rate / std::max(max_rate_.value_or(0), 1.0);
+  if (is_lossy_at_low_rate(window)) return true;
   // Audio and its repair can fill a limit too.
-  if (is_confirmed_ && share > kShedShare) return false;
-  return compute_loss_fraction(window) * kMinLossRatio > loss_fraction_ ||
-         (lossy_start_time_ != kNever && share < kMaxRefutingShare);
+  if (is_confirmed_ && window.datagram_rate > kShedShare * max_rate_.value_or(0)) return false;
+  const double loss_fraction = compute_loss_fraction(window);
+  return loss_fraction * kMinLossRatio > loss_fraction_ && loss_fraction < kMaxRandomLoss;
 }
 
 // The repair of all links must end before the rate of the video that fits can be measured.

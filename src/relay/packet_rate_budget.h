@@ -57,6 +57,7 @@ class PacketRateBudget {
   HostSample merge_samples(size_t sample_count) const;
   // Returns the samples that show a limit, if any do.
   std::optional<HostSample> detect_overload(Instant now) const;
+  bool is_lossy_at_low_rate(const HostSample& window) const;
   bool is_refuted_by(const HostSample& window) const;
   void stop_video(Instant now, const HostSample& overload);
   void adjust_limit(Instant now, double datagram_rate);
@@ -76,12 +77,13 @@ class PacketRateBudget {
   // The rate at which the host dropped packets, and when it last did.
   std::optional<double> max_rate_;
   Instant loss_time_ = kDistantPast;
-  // The loss for which video was last shed, or which continued without video.
+  // The loss for which video was last shed.
   double loss_fraction_ = 0;
   // The first loss may have ended by itself, so video returns until a second one confirms max_rate_.
   bool is_confirmed_ = false;
-  // When a loss that does not depend on the rate was last seen.
+  // When a loss that does not depend on the rate was last seen, and the loss that ends this refutation.
   Instant refutation_time_ = kDistantPast;
+  double max_refuted_loss_ = 0;
 };
 
 }  // namespace wovenline

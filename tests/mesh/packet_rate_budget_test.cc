@@ -135,6 +135,14 @@ TEST_F(PacketRateBudgetTest, RestoresVideoAfterLossThatEndedByItself) {
   EXPECT_EQ(budget.get_limit(), kNoPriorityLimit);
 }
 
+TEST_F(PacketRateBudgetTest, KeepsVideoOffWhileTheRepairOfAudioHoldsTheHostAtItsLimit) {
+  run_for(1s, kUnlimitedRate);
+  for (int index = 0; index < 100; ++index, now += kHostLossInterval) {
+    budget.record_sample(now, {2000, {8, 8, 300, 150}, {3, 3, 100, 40}});
+    ASSERT_EQ(budget.get_limit(), index == 0 ? kNoPriorityLimit : kAllAudioLimit) << index;
+  }
+}
+
 TEST_F(PacketRateBudgetTest, KeepsVideoOffWhileAudioAloneExceedsTheLimit) {
   run_for(2min, 900);
   EXPECT_EQ(budget.get_limit(), kAllAudioLimit);
