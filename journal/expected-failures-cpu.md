@@ -1,5 +1,7 @@
 # Expected failures that concern CPU
 
+[K925](bugs/K925-shed-callers-leave-late.md) and [K58](bugs/K58-cpu-admission-overshoots.md) have since fixed the last two rows.
+
 **No budget proves that any of these scenarios must fail, and each passes on some seeds.** They are open defects. None passes on 19 of 20 seeds, so none became a regression test.
 
 The counts are simulated, on seeds 101 to 120, with 3ddf9e61 and the first form of the [wider window](window-headroom.md). The budgets are estimates from the costs in

@@ -16,6 +16,9 @@
 | Flows through a transit relay that shed their audio did not move. No link had a bottleneck, and the other paths crossed saturated relays too. | Such a path is offloaded like one with an unmeasured queue. |
 | A probe reported a rank as carried if the transit relay carried any of its four levels. | It reports the lowest limit. |
 | The supply followed a shortage after six samples, which last 150 to 250 ms each on a starved worker. | Three that cover 500 ms suffice. |
+| That offload first moved a fraction, and only to a path whose probe had been answered sooner. The last flows stayed for 6 s. | All move, to any path that has answered within 2 s. |
+| A standby did not announce the end of a short overload, and its callers asked it nothing for 3 s. | It announces that at once. |
+| The copies of callers that were returning emptied the budget for invitations. | Invitations have their own. |
 
 Simulated, failing seeds:
 
@@ -23,11 +26,11 @@ Simulated, failing seeds:
 |---|---|---|
 | Seeds 7310002, 7310104 and 7310160 of the search, replayed on 12 seeds | 2, 7 and 12 | 0 |
 | Seed 7310022: a whole region at 600%, and a dead standby | 12 of 12, with a gap of 3 s | 15 of 24. The traced one has a gap of 0.35 s, and loses audio until 1.4 s after the onset. |
-| `pause_of_a_busy_relay_leaves_its_sibling_shedding` | 2 of 12; 7 of 20 in an earlier count | 1 of 12 (seed 20), in which one call has a gap of 6.3 s |
+| `pause_of_a_busy_relay_leaves_its_sibling_shedding` | 2 of 12; 7 of 20 in an earlier count | 0 of 30 in runs of 12 s, with gaps of up to 2.5 s. Without the last three fixes, 1 of 12. |
 
 **What failed.** Adopting the supply of any four stalled samples: `CpuBudgetTest.ShedsCallsForConsecutiveStallsOnlyOnceTheyLast` requires six short ones.
 
-**Cost.** About five more heartbeats from each shed caller to each standby that is not overloaded.
+**Cost.** About five more heartbeats from each shed caller to each standby that is not overloaded, and one notice to each caller that was told of an overload.
 
 **Tests.** `StarvedRelay.ShedCallers*`, whose scenarios fail on 5 of 12, 8 of 8 and 8 of 8 seeds without the fix, `StarvedRelay.CallsThatLeaveASheddingRelayDoNotKeepUsingIt`,
 and `CpuEstimatorTest.SupplyFollowsThreeLongSamplesOfAStarvedWorker`.

@@ -67,7 +67,10 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   recovery.set_capacity(estimate.supply_cores,
                         is_shedding() || sample.has_backlog() ? 1 : std::min(estimate.get_utilization(), 1.0),
                         is_overloaded(now) ? 0ms : kMinRecoveryBurstTime);
-  return service_ != previous_service;
+  invitations_.set_capacity(estimate.supply_cores, std::min(estimate.get_utilization(), 1.0));
+  // A caller asks an overloaded standby nothing for seconds.
+  const bool has_overload_ended = std::exchange(was_overloaded_, is_overloaded(now)) && !was_overloaded_;
+  return service_ != previous_service || has_overload_ended;
 }
 
 bool CpuBudget::track_backlog(Instant now, Duration delay) {
@@ -135,7 +138,7 @@ PassPacing CpuBudget::get_pacing() const {
 
 bool CpuBudget::try_invite_caller(Instant now) {
   return !is_shedding() && get_estimate().get_utilization() < kMaxInvitingUtilization && !is_overloaded(now) &&
-         recovery.try_spend(now, CpuWork::kInvitation);
+         invitations_.try_spend(now, CpuWork::kInvitation);
 }
 
 }  // namespace wovenline

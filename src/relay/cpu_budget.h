@@ -11,7 +11,7 @@ namespace wovenline {
 
 class CpuBudget {
  public:
-  // Returns whether the limit or the shortage has changed.
+  // Returns whether the limit or the shortage has changed, or an overload has ended.
   bool record_load(Instant now, const LoadSample& sample);
   // Notices a long queue before the sample ends.
   void record_socket_delay(Instant now, Duration delay) {
@@ -75,6 +75,9 @@ class CpuBudget {
 
   CpuEstimator estimator_;
   CpuDemand demand_;
+  // Apart from recovery, since the copies of callers that have audio must not keep out those that have none.
+  RecoveryBudget invitations_;
+  bool was_overloaded_ = false;
   double load_ = 0;
   bool is_busy_ = false;
   // Of the last datagram.

@@ -350,14 +350,17 @@ std::optional<FlowSplitter::Move> FlowSplitter::plan_queue_offload(Instant now, 
   }
   // plan_offload knows the excess of a whole region pair. Its queue may be that of TCP, and the detours narrower.
   if (path.bottleneck && path.bottleneck->load.is_shared) return std::nullopt;
-  const Instant late_probe_time = now - path.probes.get_latest_round_trip(now);
-  const auto weights = choose_targets(0, [&](const CandidatePath& target) {
-    return can_take_offload(now, path, target, /*is_for_audio=*/true) && can_carry_audio(now, target) &&
-           target.probes.get_answered_send_time() > late_probe_time;
-  });
+  const Instant late_probe_time =
+      now - (is_shed_in_transit ? kConfirmationAge : path.probes.get_latest_round_trip(now));
+  const auto weights =
+      choose_targets(is_shed_in_transit ? get_spread_tolerance() : 0, [&](const CandidatePath& target) {
+        return can_take_offload(now, path, target, /*is_for_audio=*/true) && can_carry_audio(now, target) &&
+               target.probes.get_answered_send_time() > late_probe_time;
+      });
   if (!weights) return std::nullopt;
   path.offload_time = now;
-  return Move{kFullSpreadRate / std::max(region_rate_, kFullSpreadRate), *weights, true};
+  // A slot does not know the ranks of its flows, so a fraction would leave some of the shed ones behind.
+  return Move{is_shed_in_transit ? 1 : kFullSpreadRate / std::max(region_rate_, kFullSpreadRate), *weights, true};
 }
 
 std::optional<FlowSplitter::Move> FlowSplitter::plan_improvement(Instant now, CandidatePath& path) const {

@@ -76,7 +76,6 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         std::tuple("tests/independent/reproductions/black_hole_slow_neighbour.toml", 30, 170),
         std::tuple("tests/independent/reproductions/call_burst_overloads_relay_cpu.toml", 12, 3),
-        std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml", 20, 3),
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
         std::tuple("tests/independent/reproductions/trunk_beside_tcp.toml", 7, 5),
         std::tuple(

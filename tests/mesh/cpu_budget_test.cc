@@ -235,7 +235,26 @@ TEST_F(CpuBudgetTest, RepeatsACutWhileALongQueueStands) {
   const int previous_count = count_carried_calls();
   EXPECT_LT(previous_count, kCallCount);
   record_backlog(300ms, 22);
-  EXPECT_LT(count_carried_calls(), previous_count);
+  // Two cuts of a tenth each.
+  EXPECT_NEAR(count_carried_calls(), 0.81 * previous_count, 1);
+}
+
+// Admission refuses calls at a load of 1.
+TEST_F(CpuBudgetTest, StaysSaturatedUntilRestoredCallsHaveResumed) {
+  run_for(1s, 0.5);
+  supply_cores = 0.15;
+  run_for(3s, 0.5);
+  ASSERT_LT(count_carried_calls(), kCallCount);
+  supply_cores = 1;
+  for (int index = 0; index < 60 && count_carried_calls() < kCallCount; ++index) run_for(kInterval, 0.5);
+  ASSERT_EQ(count_carried_calls(), kCallCount);
+  // A round trip to the senders, by way of their peers' reports.
+  for (int index = 0; index < 14; ++index) {
+    ASSERT_EQ(budget.get_load(), 1) << "sample " << index;
+    run_for(kInterval, 0.5);
+  }
+  run_for(3s, 0.5);
+  EXPECT_LE(budget.get_load(), 0.6);
 }
 
 TEST_F(CpuBudgetTest, DoesNotRepeatACutWhileItsSendersStop) {

@@ -1,8 +1,11 @@
 // Calls leave a relay or a worker that lacks CPU while another has some to spare.
 #include <gtest/gtest.h>
 
+#include <sstream>
+
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/search/fault_search.h"
+#include "support/temporary_directory.h"
 
 namespace wovenline {
 namespace {
@@ -68,7 +71,17 @@ expect = { "audio.on_time_percent" = { min = 99.4 } })",
 TEST(StarvedRelay, CallsThatLeaveASheddingRelayDoNotKeepUsingIt) {
   const std::string path =
       WOVENLINE_SOURCE_DIR "/tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml";
-  for (const uint64_t seed : {11, 103, 110}) expect_no_breach(load_scenario(path, seed));
+  for (const uint64_t seed : {11, 20, 103, 110}) expect_no_breach(load_scenario(path, seed));
+}
+
+TEST(StarvedRelay, FirstSeedsOfTheSearchWithManyWorkersBreakNoPromise) {
+  const TemporaryDirectory directory;
+  for (const bool has_cpu_faults : {false, true}) {
+    std::ostringstream output;
+    EXPECT_EQ(run_fault_search({1, 20, 1, directory.get_path(), ClockFaultKind::kNone, has_cpu_faults, true}, output),
+              0)
+        << output.str();
+  }
 }
 
 }  // namespace
