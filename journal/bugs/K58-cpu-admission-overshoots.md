@@ -1,4 +1,4 @@
-# K58: Admission by CPU load takes more calls than fit (open)
+# K58: Admission by CPU load takes more calls than fit
 
 Found by model-run scale-out measurements, in several-machines.md. With `capacity_callers` above what the CPU carries,
 admission took 33 to 64% more calls than had full quality, and 5 to 10% of the windows were bad.
@@ -51,8 +51,18 @@ a burst of 2 s, 48% against 43% for one of 1 s, and up to 34 refusals with twice
 With [K90](K90-unexplained-gaps-in-real-runs.md)'s minimum budget of a busy worker, the burst of 2 s has 0.3% bad windows on 8 seeds,
 against 8.3%. Of 24 seeds, 9 still fail, with a mean of 4.8% over all. A burst of 1 s fails on all 8, so the expected failure now uses that.
 
+## The delay of the report
+
+The burst of 1 s still failed on 4 of 24 new seeds, although its expected failure passed on its own three. All four admitted 190 calls or more, where about 180 fit.
+A trace showed the quota in the estimate after 0.4 s, and admission stopping up to 0.2 s later: the relay checked for a drop of its capacity every 250 ms. It now does every 50 ms.
+Then 0 of 44 seeds failed (simulated). The mean number of admitted calls fell from 172 to 152, so such a burst is refused earlier. The burst of 2 s fails on 1 of 12 seeds before and after, with under 0.5% bad windows.
+The relay's main thread wakes 20 times a second, not four. The change was not measured on real processes.
+
+In those failures, callers whose hello the saturated home relay had refused settled on the other region's relay, which then shed them. That is unchanged.
+
 ## Test
 
+`StarvedRelay.BurstOfCallsEndsAtAHiddenQuota` has two seeds that failed.
 `PlacementTest.RisingLoadSaturatesARelayEarlyOnlyInABurstOfCallers`.
 `call_burst_overloads_relay_cpu` failed until [the model](../cpu-shedding-model.md).
 

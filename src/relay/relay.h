@@ -48,6 +48,8 @@ class Relay {
   // True once callers and transit traffic have left, or drain_timeout has passed.
   bool is_drained() const;
 
+  // Called this often, because a burst of calls is admitted until the report arrives.
+  static constexpr Duration kUrgencyCheckInterval = 50ms;
   bool is_load_report_urgent() const;
   // Called once per kLoadReportInterval, and earlier if is_load_report_urgent.
   // See StatusBoard::take_load_report for now.

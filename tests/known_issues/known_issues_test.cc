@@ -75,7 +75,6 @@ INSTANTIATE_TEST_SUITE_P(
     OtherSeeds, SeedDependentScenario,
     testing::Values(
         std::tuple("tests/independent/reproductions/black_hole_slow_neighbour.toml", 30, 170),
-        std::tuple("tests/independent/reproductions/call_burst_overloads_relay_cpu.toml", 12, 3),
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
         std::tuple("tests/independent/reproductions/trunk_beside_tcp.toml", 7, 5),
         std::tuple(

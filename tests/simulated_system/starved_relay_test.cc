@@ -74,6 +74,12 @@ TEST(StarvedRelay, CallsThatLeaveASheddingRelayDoNotKeepUsingIt) {
   for (const uint64_t seed : {11, 20, 103, 110}) expect_no_breach(load_scenario(path, seed));
 }
 
+// On these seeds the relays noticed their quota just after a periodic check.
+TEST(StarvedRelay, BurstOfCallsEndsAtAHiddenQuota) {
+  const std::string path = WOVENLINE_SOURCE_DIR "/tests/independent/reproductions/call_burst_overloads_relay_cpu.toml";
+  for (const uint64_t seed : {116, 119}) expect_no_breach(load_scenario(path, seed));
+}
+
 TEST(StarvedRelay, FirstSeedsOfTheSearchWithManyWorkersBreakNoPromise) {
   const TemporaryDirectory directory;
   for (const bool has_cpu_faults : {false, true}) {

@@ -35,6 +35,7 @@ class SimulatedRelay final : public SimulatedProcess {
   void process_datagram(const NetworkPath& source, MutableBytes datagram, Duration socket_delay) override;
   void process_timer() override;
   void stop_relay();
+  void send_report_if_due();
   void run_periodic_work();
   void observe_wall_clock();
   void save_clock_state();
@@ -53,6 +54,7 @@ class SimulatedRelay final : public SimulatedProcess {
   size_t worker_count_ = 0;
   Duration periodic_work_time_{};
   Duration report_time_{};
+  Duration urgency_check_time_{};
   Duration clock_save_time_{};
   ByteVector saved_clock_state_;
   ClockFaults clock_faults_;

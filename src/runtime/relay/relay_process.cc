@@ -87,7 +87,7 @@ class RelayProcess {
       const bool is_reloading = key_reloader_.is_loading() || certificate_reloader_.is_loading();
       const Duration timeout = is_draining || is_reloading ? kDrainCheckInterval : kClockObservationInterval;
       const std::optional<int> signal_number =
-          signals_.wait_for_signal(std::min(timeout, next_report_time - reading.now));
+          wait_for_signal_or_urgency(std::min(timeout, next_report_time - reading.now));
       key_reloader_.apply_finished_load();
       apply_turn_certificate();
       if (signal_number == SIGHUP) {
@@ -105,6 +105,15 @@ class RelayProcess {
   }
 
  private:
+  std::optional<int> wait_for_signal_or_urgency(Duration timeout) {
+    std::optional<int> signal_number;
+    do {
+      signal_number = signals_.wait_for_signal(std::min(timeout, Relay::kUrgencyCheckInterval));
+      timeout -= Relay::kUrgencyCheckInterval;
+    } while (!signal_number && timeout > 0us && !relay_->is_load_report_urgent());
+    return signal_number;
+  }
+
   void open_tls_listeners() {
     std::vector<FileDescriptor> sockets;
     std::ranges::transform(config_.listen_addresses, std::back_inserter(sockets), open_tcp_listener);
