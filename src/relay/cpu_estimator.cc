@@ -54,6 +54,8 @@ void CpuEstimator::record_sample(const LoadSample& sample, bool is_shedding) {
   if (!is_shedding || sample.is_saturated()) measure_supply(sample, weight);
   smooth_value(work_, sample.work / sample.interval, weight, kDemandMemory);
   may_have_gained_supply_ = cpu_use > kMinSupplyGain * estimate_.supply_cores;
+  history_.record_sample(sample, weight);
+  estimate_.recurring_supply_cores = history_.get_recurring_supply();
   estimate_.allowed_cores = sample.allowed_cores;
   estimate_.demand_cores = get_pass_cores() + estimate_.cost_factor * work_;
 }

@@ -3,6 +3,7 @@
 
 #include "relay/load_meter.h"
 #include "relay/relay_status.h"
+#include "relay/supply_history.h"
 
 namespace wovenline {
 
@@ -29,6 +30,7 @@ class CpuEstimator {
   void fit_factors(const LoadSample& sample);
 
   CpuEstimate estimate_;
+  SupplyHistory history_;
   // The cost of a pass differs between hosts independently of the others, and is most of the CPU time at a low load.
   double pass_factor_ = 1;
   // Smoothed shares of the time. work_ is by the costs of cpu_work.h.

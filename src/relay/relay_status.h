@@ -103,6 +103,8 @@ struct CpuEstimate {
   double allowed_cores = 1;
   // The CPU time on this host per unit of cpu_work.h.
   double cost_factor = 1;
+  // See SupplyHistory.
+  double recurring_supply_cores = 1;
 
   double get_utilization() const { return supply_cores > 0 ? demand_cores / supply_cores : 0; }
 };

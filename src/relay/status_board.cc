@@ -134,7 +134,8 @@ std::optional<uint64_t> StatusBoard::estimate_cpu_capacity() const {
     const CpuEstimate& cpu = worker.status.cpu_estimates[0];
     const double cost_per_core = CpuTime(1s).count() / cpu.cost_factor;
     const double usable_cores =
-        kSaturatedCpuLoad * std::min(estimate_saturated_supply(cpu.supply_cores, worker.cpu_load), cpu.allowed_cores);
+        kSaturatedCpuLoad * std::min({estimate_saturated_supply(cpu.supply_cores, worker.cpu_load),
+                                      cpu.recurring_supply_cores, cpu.allowed_cores});
     reservable_cost += usable_cores * cost_per_core - worker.moved_caller_cost;
     assigned_cost += worker.assigned_caller_cost;
     spare_cost += (usable_cores - cpu.demand_cores) * cost_per_core;

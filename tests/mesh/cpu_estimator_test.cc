@@ -80,6 +80,30 @@ TEST(CpuCapacityTest, DefaultFollowsTheWorkersTheQuotaAndTheCompetition) {
   EXPECT_NEAR(report_capacity({}, make_sample(0, 0.05, 0.2)).value(), 0.75 * 0.05 * core_capacity, 10);
 }
 
+// In audio callers, after phases of 3 s in which the hypervisor withholds those shares of the time.
+double report_capacity_after_steal(const std::vector<double>& steal_shares) {
+  MemoryMesh mesh({RelayConfig{}});
+  for (const double steal_share : steal_shares) {
+    LoadSample sample = make_sample(0, 1, 0.2);
+    sample.load += steal_share;
+    for (int index = 0; index < 60; ++index) mesh.get_relay(1).record_load(0, sample);
+  }
+  mesh.run_for(300ms);
+  return mesh.get_relay(1).build_load_report().cpu_capacity.value() / estimate_caller_cost({64}, {64});
+}
+
+TEST(CpuCapacityTest, LeavesRoomForStealThatRecurs) {
+  const double core_capacity = report_capacity_after_steal({0});
+  EXPECT_NEAR(report_capacity_after_steal({0.5, 0, 0.4, 0, 0}), 0.6 * core_capacity, 20);
+  std::vector<double> old_steal_shares(45);
+  old_steal_shares[0] = old_steal_shares[2] = 0.5;
+  EXPECT_NEAR(report_capacity_after_steal(old_steal_shares), core_capacity, 20);
+}
+
+TEST(CpuCapacityTest, ReturnsAfterOneShortageOfVaryingDepth) {
+  EXPECT_NEAR(report_capacity_after_steal({0, 0.7, 0.5, 0.7, 0, 0}), report_capacity_after_steal({0}), 20);
+}
+
 TEST(CpuCapacityTest, ConfiguredCapacityReplacesTheEstimate) {
   EXPECT_EQ(report_capacity({.capacity_callers = 5000}, make_sample(0.1, 1)), std::nullopt);
 }
