@@ -25,6 +25,10 @@ class RatedLoadTest(ProcessTestCase):
         self.assertGreater(run["light"]["on_time_percent"]["video0"], 0)
         for role in ["light", "sdk"]:
             self.assertGreater(run[role]["audio_min_flow_percent"], 50)
+        # A late driver makes packets late by itself.
+        if run["valid"]:
+            self.assertGreaterEqual(min(run[role]["audio_min_flow_percent"] for role in ["light", "sdk"]), 98)
+            self.assertGreaterEqual(run["light"]["on_time_percent"]["video0"], 90)
 
 
 if __name__ == "__main__":
