@@ -4,7 +4,9 @@
 
 **Cause.** Each node dated events and records by its own clock.
 
-**Fix.** A node that is over 1 s from the median of the relays takes their time (`RecordClock`). It uses the latest estimate of the last minute, because a stall of either side makes an estimate early.
+**Fix.** A node takes the relays' time if a majority of the known relays and itself differs from it by over 1 s in one direction (`RecordClock`). It uses the latest estimate of the last minute, because a stall of either side makes an estimate early.
+
+**What failed.** The first version took the upper median of the running relays, as tickets do. Its tester set one relay of two an hour ahead, and all three nodes then misdated 80 of 80 events.
 
 **Tests.** `CallRecordTest.NodeWhoseClockDiffersFromThoseOfTheRelaysUsesTheirTime`, which failed without the fix, and `RecordClockTest`.
 

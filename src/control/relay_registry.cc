@@ -135,12 +135,17 @@ bool RelayRegistry::is_reachable(Instant now, RelayId relay) const {
   return now - reachable_times_[relay] <= kOverdueTimeout;
 }
 
-std::optional<MeshTime> RelayRegistry::estimate_ticket_time(Instant now) const {
+std::vector<MeshTime> RelayRegistry::list_ticket_times(Instant now) const {
   std::vector<MeshTime> times;
   for (const auto& [id, state] : relays_) {
     if (state.report.ticket_time && is_running(now, state))
       times.push_back(*state.report.ticket_time + (now - state.report_time));
   }
+  return times;
+}
+
+std::optional<MeshTime> RelayRegistry::estimate_ticket_time(Instant now) const {
+  std::vector<MeshTime> times = list_ticket_times(now);
   if (times.empty()) return std::nullopt;
   const auto median = times.begin() + times.size() / 2;
   std::ranges::nth_element(times, median);

@@ -89,6 +89,8 @@ class RelayRegistry {
   }
   // The median of the running relays' times.
   std::optional<MeshTime> estimate_ticket_time(Instant now) const;
+  // That of each running relay.
+  std::vector<MeshTime> list_ticket_times(Instant now) const;
   // Changes when a relay joins, restarts, returns, or changes its readiness.
   uint64_t get_change_count() const { return change_count_; }
 

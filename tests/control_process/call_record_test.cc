@@ -55,7 +55,9 @@ json delete_and_fetch_record(ControlCluster& cluster, const std::string& call_na
 TEST(CallRecordTest, NodeWhoseClockDiffersFromThoseOfTheRelaysUsesTheirTime) {
   ControlCluster cluster({.node_count = 1});
   cluster.bootstrap_nodes();
-  cluster.modify_mesh([](SyntheticMesh& mesh) { mesh.get_report(1).ticket_time = MeshTime{1'500'000'000s}; });
+  cluster.modify_mesh([](SyntheticMesh& mesh) {
+    for (const RelayId relay : {1, 2, 3, 4}) mesh.get_report(relay).ticket_time = MeshTime{1'500'000'000s};
+  });
   for (const ParticipantIndex participant : {0, 1}) close_session(cluster, "one", participant);
   EXPECT_EQ(delete_and_fetch_record(cluster, "one")["end_time"].get<std::string>().substr(0, 10), "2017-07-14");
 }

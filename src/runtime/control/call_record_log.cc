@@ -134,7 +134,8 @@ void CallRecordLog::save_live_sessions(const EndedCalls& ended) try {
 std::optional<CallRecordLog::TakenCalls> CallRecordLog::take_ended_calls() {
   std::optional<TakenCalls> taken;
   modify_service([&](AdmissionService& service, Instant now) {
-    record_clock_.add_sample(now, service.get_relay_registry().estimate_ticket_time(now));
+    record_clock_.add_sample(now, service.get_relay_registry().list_ticket_times(now),
+                             service.get_ledger().get_directory()->size());
     event_log_.announce_peer_records(service.get_call_histories());
     taken = {service.take_ended_calls(now, replicator_->has_current_ledger()), service.get_ledger().get_directory()};
   });
