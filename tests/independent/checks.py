@@ -297,6 +297,14 @@ def check_node_health(record):
     return Result("", record.unexpected_exits + breaches)
 
 
+def check_loss_is_reported(record, problems, pairs):
+    """problems are those of `status` while the links between these pairs of regions lose 15% of their audio."""
+    return Result("", [f"the loss between {first} and {second} is not reported" for first, second in pairs
+                       if not any(problem.startswith((f"The link from {first} to {second} loses ",
+                                                      f"The link from {second} to {first} loses "))
+                                  for problem in problems)])
+
+
 def check_client_timing(record):
     """A failure means that the machine was too slow for the run to be valid."""
     callers = record.list_sdk_callers()

@@ -105,6 +105,7 @@ class ChecksTest(unittest.TestCase):
         lossy = Record(final_problems=["The link from b to a loses 15%"], link_loss_percents={"ab": 15})
         for percents in {"ab": 0}, {"ac": 15}:
             yield checks.check_node_health, (lossy,), (dataclasses.replace(lossy, link_loss_percents=percents),)
+        yield checks.check_loss_is_reported, *((record, lossy.final_problems, pairs) for pairs in (["ab"], ["ac"]))
         clock_problems = ["Relay a-0 has a wall clock that its neighbours or its trunks' delays contradict"]
         reported = Record(false_clock_relays=("a-0",), final_problems=clock_problems)
         for changes in ({"final_problems": []}, {"false_clock_relays": ()},

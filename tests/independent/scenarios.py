@@ -8,8 +8,8 @@ import signal
 import subprocess
 
 from checks import (Span, check_admission_limit, check_admission_progress, check_audio, check_events, check_failovers,
-                    check_gaps, check_layer_order, check_messages, check_no_delivery, check_transport, check_video,
-                    check_whole_calls)
+                    check_gaps, check_layer_order, check_loss_is_reported, check_messages, check_no_delivery,
+                    check_transport, check_video, check_whole_calls)
 from nodes import Node
 from testbed import Group
 
@@ -114,6 +114,8 @@ def play_link_faults(testbed):
         testbed.set_link(pair, loss_percent=15, jitter_ms=5, damage_percent=1)
     expect_protected_audio(testbed, Span(0, 10))
     testbed.add_check(check_video, Span(3, 10), 2, 90)
+    testbed.wait_until(10)
+    testbed.add_check(check_loss_is_reported, testbed.backend.fetch_problems(), list(TRIANGLE))
     cut_links(testbed, ["ab"], 11, 14)
     for pair in TRIANGLE:
         testbed.set_link(pair)
