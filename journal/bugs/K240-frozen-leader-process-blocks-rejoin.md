@@ -25,3 +25,5 @@ Not built:
 ## Cost
 
 One more election after a freeze of over about 7 s.
+
+**Its tester** ran 21 rounds of freezes, kills and API cuts on three and five nodes, and lost none of 2,922 acknowledged calls. The leadership always settled. With two of three processes frozen, the third cannot rejoin.

@@ -10,3 +10,5 @@ Records had 551 to 987 missed packets where the browser had lost 20 to 43, and t
 **Test.** `TurnSdkPeerTest`, whose isolation cases failed without the fix. The tester's script passes on real processes (one run).
 
 **Cost.** None measured: the offer after a crash still comes within 500 ms.
+
+**Its tester** saw gaps under 0.5 s after a shared relay's crash.

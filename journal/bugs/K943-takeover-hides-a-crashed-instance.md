@@ -9,3 +9,5 @@
 **Test.** `CallQualityTest.TakeoverFromAnInstanceThatNoRelayReportsIsPartial`, which failed without the fix. **Cost:** none.
 
 The finder's script passes on real processes with the fix (one run).
+
+**Its tester** saw a partial `quality` after a shared relay's crash.

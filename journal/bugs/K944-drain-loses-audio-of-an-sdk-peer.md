@@ -11,3 +11,5 @@
 **Cost.** Such a relay decrypts each packet for a TURN client twice.
 
 The finder's script passes on real processes with the fix (one run). It lost 1 packet in four drains.
+
+**Its tester** still saw 3 to 6 lost packets, in place of 15, at the SIGTERM of a relay that the SDK peer shared, on a loaded host. That is not traced.

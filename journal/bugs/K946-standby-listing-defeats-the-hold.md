@@ -16,3 +16,5 @@ Since followers keep the lists too, an election just after the partition no long
 **What remains.** A standby's first copy within about 0.5 s before the partition looks like a move. Such a call is released, and restored when the partition ends.
 
 The finder's script passes on real processes with the fix (one run).
+
+**Its tester** saw the calls held when the leader crashed at the partition. A restart of all nodes within one idle timeout of it still releases them.

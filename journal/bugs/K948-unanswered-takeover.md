@@ -12,3 +12,5 @@ Behind a partition, 4 of 4 live calls got 404 at their relay's expiry, despite [
 **Cost.** The successor's status comes one round trip of the client later.
 
 The finder's script passes on real processes with the fix (one run).
+
+**Its tester** saw in one run that the peer has `degraded: false` for 1.4 s during an unanswered takeover, and that the record gains a session of 3 s.

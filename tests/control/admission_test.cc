@@ -109,6 +109,19 @@ TEST_F(AdmissionTest, UnknownCallIsRevokedOnlyAfterTheLeadershipIsConfirmed) {
   EXPECT_THAT(revoked_calls_[1], Contains(1234));
 }
 
+TEST_F(AdmissionTest, RevocationThatALeaderLosesIsExpectedToTakeSeconds) {
+  const CallId call_id = execute_request(make_put("one")).record.call_id;
+  mesh_.get_report(1).active_calls = {{call_id}};
+  while (mesh_.get_report(1).slice_index != (call_id + 1) % kCallSliceCount) run_for(kLoadReportInterval);
+  execute_request({CallMethod::kDelete, "one"});
+  service_->step_down();
+  service_->become_leader(now_);
+  run_for(2s);
+  report_expected_failure(revoked_calls_[1].empty(), "K152: a deleted call stays attached after an election");
+  run_for(7s);
+  EXPECT_THAT(revoked_calls_[1], Contains(call_id));
+}
+
 TEST_F(AdmissionTest, WriteErrorRefusesEveryChangeAndReleasesNothing) {
   const CallRecord record = execute_request(make_put("one")).record;
   service_->set_write_error(CallError{"no_majority"});
