@@ -40,9 +40,22 @@ A model-run test of the first fix had no late packet in 26 standstills and misco
 In 2 of 20,000 random cases, a sender's clock had gained time, and a packet lost the notice of that together with its translation, on a link that was not measured yet. The receiver then applied its retained bound. A relay or a receiver
 now drops such media, which could not have been proven either way. `OvercountedSuspensionOfTheSenderGivesNoFalseBoundOnAnUnmeasuredLink` has a bound that is false by 54 ms without that. A relay of 0.3.0 still forwards such packets.
 
+In 2 of 15,000 further cases, one delay of a link fell and the other rose during a miscounted suspension, which hid the error from the comparison with the last sample. After such a change, the move now also covers the distance to the link's best bounds.
+That can charge a standing queue once more after a suspension. `MiscountedSuspensionsBesideOtherChanges...` has both cases, which were false by 35 and 75 ms.
+
 **What remains.** A standstill of under four times the usual change of a link's delays is not found, if it fits within the link's queue. Between a receiver's standstill and its next exchange, the timestamps are those of a queue that has drained. Let the first packets that it reads have waited for *P*
 in a world with a standstill, and in another let them arrive as a burst, after a queue of *P* has drained. The first of them has the same stamps in both, and in a third world
 without any fault. The property test allows an error of *P* for that time, and no more.
 
 **Open,** from a second model-run test: a correctly counted suspension that resumes behind a new queue of 150 ms each way silences a long call while the queue stands, which 219f7c06 does not. The timestamps are those
 of a miscounted suspension with the whole queue in one direction. The expected failure is `QueueThatAppearsDuringASuspensionCostsAtMostItsDelay`.
+
+No protocol can keep that call:
+
+| | Suspension | Uplink and downlink after it | Packet's age |
+|---|---|---|---|
+| A | 1.2 s, counted correctly | 170 and 170 ms | 290 ms |
+| B | 1.35 s, counted as 1.2 s | 20 and 320 ms | 440 ms |
+
+In B the receiver does everything after its suspension 150 ms later than in A, with a clock that is 150 ms further behind. Each message leaves and arrives at the same readings, on any number of links over that last mile, and the kernel adds the same error
+to its wall clock. Promise 1 forbids the delivery in B, and so in A. `UndecidableSuspensionTest` plays both. The cost ends with the first exchange after the uplink's queue has drained.

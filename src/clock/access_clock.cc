@@ -63,6 +63,12 @@ OffsetInterval AccessClock::measure_suspension(Instant now, const OffsetInterval
     const OffsetInterval last = last_sample_->get_offset_at(now);
     const auto [min, max] = std::minmax({sample.min - last.min, sample.max - last.max, 0us});
     move = {min, max};
+    // Opposite changes of the delays can hide any error that the sample allows, or be one.
+    const std::optional<OffsetInterval> bounds = clock_.get_bounds().get_interval(now);
+    if (bounds && std::chrono::abs(last.get_displacement_to(sample)) > kMoveTolerance) {
+      const bool has_moved = sample.get_extension_to(*bounds).get_width() > kMoveTolerance;
+      move = move.extend_to(has_moved ? sample - *bounds : bounds->get_extension_to(sample));
+    }
   }
   if (std::exchange(call_clock.awaits_exchange, false)) call_clock.record_move(now, move);
   // The application's report has moved with the clock.

@@ -11,7 +11,7 @@ constexpr Duration kJitterTolerance = 2ms;
 constexpr Duration kInitialPeriod = 1s;
 // Two exchanges of a trunk, or three of a caller's primary link.
 constexpr Duration kMinStableTime = 700ms;
-// Fewer samples underestimate the jitter.
+// Fewer samples underestimate the jitter, unless half as many consecutive ones agree.
 constexpr size_t kMinStableSampleCount = 8;
 
 }  // namespace
@@ -54,8 +54,11 @@ void OffsetBounds::add_exchange(const ClockExchange& exchange) {
 void OffsetBounds::record_sample(Instant now, const OffsetInterval& sample, const OffsetInterval& bounds) {
   const Duration distance = sample_count_ > 0 ? sample.get_distance_to(recent_samples_.front().sample) : 24h;
   if (sample_count_ > 0) recent_distances_.at(sample_count_ % recent_distances_.size()) = distance;
-  if (distance > kMoveTolerance) stable_start_time_ = now;
-  const bool is_stable = sample_count_ >= kMinStableSampleCount && now - stable_start_time_ >= kMinStableTime;
+  if (distance > kMoveTolerance) stable_start_ = {now, sample_count_};
+  const auto [start_time, start_count] = stable_start_;
+  const bool is_stable =
+      (sample_count_ >= kMinStableSampleCount || sample_count_ - start_count >= kMinStableSampleCount / 2) &&
+      now - start_time >= kMinStableTime;
   std::shift_right(recent_samples_.begin(), recent_samples_.end(), 1);
   recent_samples_.front() = {sample, now, bounds, find_variation(), is_stable};
   ++sample_count_;

@@ -301,21 +301,26 @@ TEST(RandomClockFaultTest, StandstillsOfRelaysGiveNoFalseBound) {
   expect_no_case(play_cases(Fault::kRelayStandstill).false_bounds);
 }
 
-TEST(RandomClockFaultTest, PacketThatLosesTheNoticeOfAJumpHasNoFalseBound) {
-  const RandomClockNetwork network(111'683, Fault::kReceiverStandstill);
-  EXPECT_EQ(network.get_false_bound(), 0us) << network.get_history();
+void expect_no_false_bound(std::initializer_list<uint64_t> seeds, Fault last_fault) {
+  std::string false_bounds;
+  for (const uint64_t seed : seeds) {
+    const RandomClockNetwork network(seed, last_fault);
+    if (network.get_false_bound() > 0us) false_bounds += network.get_history() + "\n";
+  }
+  expect_no_case(false_bounds);
+}
+
+// A packet that loses the notice of a jump, and delays that change in opposite directions during a suspension.
+TEST(RandomClockFaultTest, MiscountedSuspensionsBesideOtherChangesGiveNoFalseBound) {
+  expect_no_false_bound({111'683, 706'625, 708'756}, Fault::kReceiverStandstill);
 }
 
 // Standstills soon after a change of the route or another standstill, and exchanges that show only a part of one.
 TEST(RandomClockFaultTest, StandstillsBesideOtherChangesGiveNoFalseBound) {
-  std::string false_bounds;
-  for (const uint64_t seed :
-       {200'663, 200'714, 201'508, 201'632, 202'301, 204'133, 204'169, 204'213, 204'381, 205'083, 205'848,
-        206'691, 206'729, 206'781, 208'166, 210'050, 210'206, 211'157, 211'346, 211'615, 400'809}) {
-    const RandomClockNetwork network(seed, Fault::kRelayStandstill);
-    if (network.get_false_bound() > 0us) false_bounds += network.get_history() + "\n";
-  }
-  expect_no_case(false_bounds);
+  expect_no_false_bound(
+      {200'663, 200'714, 201'508, 201'632, 202'301, 204'133, 204'169, 204'213, 204'381, 205'083, 205'848,
+       206'691, 206'729, 206'781, 208'166, 210'050, 210'206, 211'157, 211'346, 211'615, 400'809, 613'011},
+      Fault::kRelayStandstill);
 }
 
 // Cases of longer runs that still have a false bound.
