@@ -23,8 +23,8 @@ A model that wrote none of the changes read every existing test that lost or cha
 
 | Test | Verdict |
 |---|---|
-| `StepOfOneRegionIsCovered...`, `StepThatAllRegionsTakeInTurn...` and `AllRelaysRestartWithWrongWallClocksAndOtherRoutes` in tests/clock | **Weaker.** Their limits on the proof's cost now include the step. They cannot hold together with the fix of K715, since a false step and a correction have the same timestamps. They guarded audio that is now lost, which is a known issue with an expected failure. Their check for false proofs is unchanged. |
-| Two new tests in tests/clock | They leave false proofs unchecked for 4 s longer since the credit is withdrawn later. |
+| `StepOfOneRegionIsCovered...`, `StepThatAllRegionsTakeInTurn...` and `AllRelaysRestartWithWrongWallClocksAndOtherRoutes` in tests/clock | **Weaker.** Their limits on the proof's cost now include the step. They cannot hold together with the fix of K715, since a false step and a correction have the same timestamps. They guarded audio that is now lost, which is a known issue with an expected failure. Their check for false proofs is unchanged. They have since regained their limits [wherever a step is decidable](bugs/K715-false-bound-outlasts-its-evidence.md#no-protocol-can-keep-that-call). |
+| Two new tests in tests/clock | They leave false proofs unchecked for 4 s longer since the credit is withdrawn later. Since restored. |
 | `check_node_health` in tests/independent | It permits the report of a link that still loses 10%, and should require it. |
 | `ClosedCallIsIncomplete...`, the restoration of calls, and the expiry of TURN permissions | Each required a wrong answer that is now fixed. As strict. |
 | All others | As strict, or stricter. |

@@ -17,6 +17,14 @@ a route whose proven bound has just fallen: without that, four `StandstillTest` 
 **Cost.** A step that is smaller than a trunk's delays now costs its size at once, in one direction, until the other end takes it too or an hour has passed. Before, that cost grew by 0.2 ms a second.
 Three tests asserted the slower growth, and now allow the step's size.
 
+**The wait left packets late.** They stayed late for about 6 s after the correction, and for good if the call changed its route or lost a translation in that time. That fits the 2 late packets of one run of `corrected_clock` on an overloaded host, which
+did not repeat. The receiver waited because it could not tell a withdrawal from a link's transient cover. A trunk now reports the difference: for 1 s after an announced step or a new dispute, it does not add the lost credit to the margin.
+A receiver drops credit at once if it falls while the margin does not rise. Relays of 0.3.0 raise the margin, so the wait remains for their trunks. The two tests check each packet again from 3 and 4 s after the evidence, and
+`CorrectionReachesACallThatChangesItsRouteSoonAfterIt` is new. All three fail without the change.
+
+The first version set the margin to zero in that second. A restarted relay then dropped the audio of calls that live on a retained bound: 12 of 12 seeds of one searched scenario failed, against 0. With the earlier margin kept, none does, and
+400 seeds of `search-faults --unreported-clock-faults` fail on the same 7 as before.
+
 **What remains.** A receiver keeps its credit across a reboot or a silence of its route, so a correction by a reboot reaches running calls only by drift.
 
 ## After a standstill
@@ -59,6 +67,11 @@ Each of these gave false bounds in `StandstillsOfRelaysGiveNoFalseBound`, which 
 Two attempts failed. Taking any two equal samples as stable raised `QueuesThatVary*` from 3 to 239 costly seconds, and named 3 of 400 jittery clocks; a stable route now needs 0.7 s and eight earlier samples.
 Giving the claim its replaced references alone left 12 false bounds in 2,400 cases with three times as many standstills, against 6 in 3,000 with the shared detection.
 
+A trunk that was younger than eight exchanges missed a standstill after a reboot (seed 613011); four samples that agree now suffice.
+
+Before that last change, 6 of 15,000 new cases had a false bound, where the earlier code has about 26. By their histories, three of the others are a standstill that undoes a route change with the same round trip.
+That has the timestamps of the returning route (`UndecidableStandstillTest`), and covering it would cost every such route its shift for an hour. Two are standstills of 20 ms, which are within the tolerances of two measurements.
+
 The cost: more route changes that keep the round trip count as a standstill. 41 of 2,400 cases with true clocks end without credit for that, against 35.
 
 Widening all trunks of a relay by the standstill that one had proven was tried and made it worse, with 80 false bounds in 2,400 cases against 29.
@@ -67,4 +80,24 @@ Widening all trunks of a relay by the standstill that one had proven was tried a
 
 - With a wait of 1.2 s, a route change from 190/190 to 160/220 ms gave a gap of 2.3 s, because the link gives less credit while it covers the move. The wait now outlasts that cover (`RouteChangeThatImitatesAStandstill*`).
 - **Open.** A false step of 200 ms silences one direction of running calls on a trunk of 250 ms, for up to an hour; 219f7c06 keeps them at first. It has the timestamps of a correction on a trunk of 450 and 50 ms, whose
-  packets are all late, so promise 1 decides. `FalseStepCostsARunningCallAtMostItsSize` is its expected failure. The tester judged the three changed tests to be weaker in cost, which they are.
+  packets are all late, so promise 1 decides. `FalseStepCostsARunningCallAtMostItsSize` is its expected failure. The tester judged the three changed tests to be weaker in cost, which they were.
+
+## No protocol can keep that call
+
+| | Trunk | Second kernel's error | Packet's age |
+|---|---|---|---|
+| A | 250 and 250 ms | 0, then +200 ms | 290 ms |
+| B | 450 and 50 ms | -200 ms, then 0 | 490 ms |
+
+In B, let the second region and its caller do everything 200 ms later than in A, with monotonic clocks that are 200 ms further behind. Each message then leaves and arrives at the same readings of all clocks, and the kernel steps at the same reading.
+So the receiver decides alike in both. After the step, all of B's kernels are true, so no assumption excuses a late packet there, and A's packets must be discarded too. `UndecidableStepTest` plays both.
+
+The argument needs the step to make the packet older, and causality to allow the new time on all trunks. Everything else is decidable, and the three tests have their limits of 0.3.0 for it again:
+
+| Test | Pays for the step | Has the limit of 0.3.0 |
+|---|---|---|
+| `StepOfOneRegionIsCovered...` | +20 and +100 ms | The four other steps |
+| `StepThatAllRegionsTakeInTurn...` | One direction, for the three steps that causality allows | The other direction, and the three large steps |
+| `AllRelaysRestartWithWrongWallClocks...` | +8 ms | The nine other errors |
+
+A step that a trunk to a near region refutes costs long calls nothing (`FalseStepThatANearRegionRefutes...`).

@@ -17,6 +17,8 @@ constexpr Duration kStartupTimeout = 2s;
 constexpr Duration kMinStandstill = 4ms;
 // Covers the handshake and the first probe of the longest trunk.
 constexpr Duration kBaselineWaitTime = 1s;
+// Several packets of each flow, or its reports, cross a trunk in this time.
+constexpr Duration kWithdrawalNoticeTime = 1s;
 // Above the round trip within a region.
 constexpr Duration kMaxSourceExtraWidth = 3ms;
 
@@ -105,6 +107,9 @@ void RelayClocks::update_snapshot(Instant now) {
   ReportVote vote;
   for (const auto& [neighbour, trunk] : trunks_) vote.add_evidence(collect_evidence(now, trunk));
   const ReportDispute previous_dispute = dispute_;
+  if (vote.get_dispute() == ReportDispute::kSinceBoot && dispute_ != ReportDispute::kSinceBoot) {
+    for (auto& [neighbour, trunk] : trunks_) start_withdrawal(now, trunk);
+  }
   dispute_ = std::max(vote.get_dispute(), now < vote_time_ ? ReportDispute::kAwaitingNeighbours : ReportDispute::kNone);
   is_dispute_inherited_ = dispute_ > ReportDispute::kInherited && vote.is_dispute_inherited();
   if (dispute_ != previous_dispute) {
@@ -305,6 +310,7 @@ void RelayClocks::add_exchange(Instant now, Trunk& trunk, const ClockProbe& prob
       snapshot_.lost_time += std::max(rise, 0us);
   }
   trunk.announced_step = {probe.reading.report.min_step, probe.reading.report.max_step};
+  if (probe.dispute == ReportDispute::kSinceBoot && trunk.remote_dispute != probe.dispute) start_withdrawal(now, trunk);
   trunk.remote_dispute = probe.dispute;
   trunk.is_remote_dispute_inherited = probe.is_dispute_inherited;
   trunk.has_dissenting_kernel = probe.has_dissenting_kernel;
@@ -347,17 +353,32 @@ void RelayClocks::add_reports(Instant now, Trunk& trunk, const WallClockReport& 
   if (dispute >= ReportDispute::kSinceBoot && claim.get_baseline()) claim.discard_offset();
   const WallClockReport local_report = snapshot_.create_reading(now).report;
   if (!local_report.max_error || !remote_report.max_error) return;
-  trunk.clock.add_reports(extract_new_steps(local_report, trunk.local_step),
-                          extract_new_steps(remote_report, trunk.remote_step));
+  const WallClockReport local = extract_new_steps(local_report, trunk.local_step);
+  const WallClockReport remote = extract_new_steps(remote_report, trunk.remote_step);
+  if (local.min_step != local.max_step || remote.min_step != remote.max_step) start_withdrawal(now, trunk);
+  trunk.clock.add_reports(local, remote);
+}
+
+// A receiver keeps its own credit for a while if the margin rises by what the credit falls, and otherwise drops it at
+// once.
+void RelayClocks::start_withdrawal(Instant now, Trunk& trunk) const {
+  trunk.margin_before_withdrawal = get_trunk_offset(now, trunk).margin;
+  trunk.withdrawal_time = now;
+}
+
+LinkOffset RelayClocks::get_trunk_offset(Instant now, const Trunk& trunk) const {
+  LinkOffset offset = trunk.clock.get_offset(now);
+  if (std::max(dispute_, trunk.remote_dispute) >= ReportDispute::kSinceBoot) offset.remove_credit();
+  // After a standstill, the earlier credit was true.
+  if (now - trunk.withdrawal_time < kWithdrawalNoticeTime && !trunk.clock.covers_move(now))
+    offset.margin = std::min(offset.margin, trunk.margin_before_withdrawal);
+  return offset;
 }
 
 LinkOffset RelayClocks::get_offset(Instant now, const Remote& remote) const {
   const std::scoped_lock lock(mutex_);
   const Trunk* trunk = find_trunk(remote);
-  if (trunk == nullptr) return {};
-  LinkOffset offset = trunk->clock.get_offset(now);
-  if (std::max(dispute_, trunk->remote_dispute) >= ReportDispute::kSinceBoot) offset.remove_credit();
-  return offset;
+  return trunk != nullptr ? get_trunk_offset(now, *trunk) : LinkOffset{};
 }
 
 Duration RelayClocks::estimate_outgoing_delay(Instant now, RelayId neighbour, Duration round_trip_time) const {

@@ -83,6 +83,9 @@ class RelayClocks {
     ReportDispute remote_dispute = ReportDispute::kNone;
     bool is_remote_dispute_inherited = false;
     bool has_dissenting_kernel = false;
+    // When either end last announced a step, or a dispute since its boot.
+    Instant withdrawal_time = kDistantPast;
+    Duration margin_before_withdrawal{};
   };
 
   // nullptr if the neighbour has named another clock since.
@@ -91,6 +94,9 @@ class RelayClocks {
   void add_exchange(Instant now, Trunk& trunk, const ClockProbe& probe, Instant request_time);
   bool is_nearest_trunk(Instant now, const Trunk& trunk) const;
   void add_reports(Instant now, Trunk& trunk, const WallClockReport& remote_report) const;
+  // Precedes the change that lowers the trunk's credit.
+  void start_withdrawal(Instant now, Trunk& trunk) const;
+  LinkOffset get_trunk_offset(Instant now, const Trunk& trunk) const;
   ClockProbe create_probe(Instant now) const;
   ClockProbe create_probe(Instant now, Trunk& trunk);
   std::vector<OffsetInterval> collect_neighbour_reports(Instant now) const;

@@ -21,18 +21,23 @@ Duration get_credit_fall(const OffsetInterval& earlier, const OffsetInterval& la
 
 }  // namespace
 
-Duration CreditMonitor::add_sample(Instant now, const Route& route, const OffsetInterval& bounds) {
+Duration CreditMonitor::add_sample(Instant now, const Route& route, const OffsetInterval& bounds, Duration margin) {
   auto* state = std::ranges::find(routes_, route, &RouteState::route);
   if (state == routes_.end()) {
     state = std::ranges::min_element(routes_, {}, &RouteState::time);
     *state = {route, bounds};
   }
+  const Duration previous_margin = std::exchange(state->margin, margin);
   const OffsetInterval previous = std::exchange(state->bounds, bounds);
   if (previous.min - bounds.min > kMoveTolerance) state->move_time = now;
   if (now - std::exchange(state->time, now) >= kMaxSilence || now - state->move_time <= kExchangeLifetime) {
     state->earlier.reset();
     return {};
   }
+  // A link that expects its credit to return adds it to the margin.
+  if (!state->earlier && margin <= previous_margin && margin < kDeliveryDeadline &&
+      get_credit_fall(previous, bounds) > kMoveTolerance)
+    return get_credit_fall(previous, bounds);
   if (!state->earlier && get_credit_fall(previous, bounds) > kMinFall) state->earlier = {previous, now};
   if (!state->earlier || now - state->earlier->time < kMinFallDuration) return {};
   const Duration fall = get_credit_fall(state->earlier->offset, bounds);

@@ -10,9 +10,9 @@ namespace wovenline {
 // standstill lowers the proven bound too.
 class CreditMonitor {
  public:
-  // bounds has a packet's proven bound as its min, and the bound with the credit as its max. Returns by how much the
-  // bounds of earlier packets may have been too high.
-  Duration add_sample(Instant now, const Route& route, const OffsetInterval& bounds);
+  // bounds has a packet's proven bound as its min, and the bound with the credit as its max. margin is that of its
+  // translation. Returns by how much the bounds of earlier packets may have been too high.
+  Duration add_sample(Instant now, const Route& route, const OffsetInterval& bounds, Duration margin);
   // For a packet without those bounds.
   void reset_route(const Route& route);
 
@@ -21,6 +21,7 @@ class CreditMonitor {
     Route route;
     // Of the last packet.
     OffsetInterval bounds;
+    Duration margin{};
     Instant time = kDistantPast;
     // When the proven bound last fell.
     Instant move_time = kDistantPast;

@@ -123,8 +123,9 @@ std::optional<Instant> FlowClock::prove_send_time(Instant now, const PacketHeade
   std::optional<Duration> trusted;
   if (proven && translation && *proven + translation->get_credit() <= arrival_offset)
     trusted = *proven + translation->get_credit();
-  if (proven && trusted) {
-    trusted_.lower_offset(credit_monitor_.add_sample(now, header.route, {*proven, *trusted}));
+  if (proven && trusted && translation) {
+    trusted_.lower_offset(
+        credit_monitor_.add_sample(now, header.route, {*proven, *trusted}, translation->get_margin()));
   } else {
     credit_monitor_.reset_route(header.route);
   }

@@ -109,7 +109,8 @@ TEST_F(CallerClockMoveTest, SuspensionBehindStandingQueuesKeepsTheBounds) {
   EXPECT_LE(call->cost.value_or(1h), 55ms);
 }
 
-// The timestamps are those of a miscounted suspension with the whole queue in one direction.
+// The timestamps are those of a miscounted suspension with the whole queue in one direction. See
+// UndecidableSuspensionTest.
 TEST_F(CallerClockMoveTest, QueueThatAppearsDuringASuspensionCostsAtMostItsDelay) {
   run_for(6s);
   stop_caller(call->receiver, 1200ms, 1200ms);

@@ -140,7 +140,8 @@ class WallClockStepTest : public DeadlineProofTest, public testing::WithParamInt
  protected:
   const Duration step = GetParam() * 1ms;
   // Causality contradicts a larger step, which then costs only the error of its measurement.
-  const double max_cost_ms = kUsualCostMs + 5 + (std::chrono::abs(step) < 1s ? std::abs(GetParam()) : 0);
+  const double step_cost_ms = std::chrono::abs(step) < 1s ? std::abs(GetParam()) : 0;
+  const double max_cost_ms = kUsualCostMs + 5 + step_cost_ms;
 };
 
 TEST_P(WallClockStepTest, StepOfOneRegionIsCoveredAcrossRestartsUntilItIsUndone) {
@@ -150,7 +151,8 @@ TEST_P(WallClockStepTest, StepOfOneRegionIsCoveredAcrossRestartsUntilItIsUndone)
   EXPECT_EQ(get_condition(2), ClockCondition::kContradicted);
   for (size_t index = 0; index < hosts.size(); ++index) restart_relay(index);
   run_for(3s);
-  EXPECT_LE(to_milliseconds(measure_cost({0, 2})), max_cost_ms + 1);
+  // Only packets that the step makes older pay for it. See UndecidableStepTest.
+  EXPECT_LE(to_milliseconds(measure_cost({0, 2})), kUsualCostMs + 6 + (step > 0ms ? step_cost_ms : 0));
   run_for(600s);
   measure_new_cost_ms();
   set_wall_error({2, 3}, 0ms);
@@ -165,7 +167,9 @@ TEST_P(WallClockStepTest, StepThatAllRegionsTakeInTurnCostsItsSizeUntilAllHaveTa
     set_wall_error({index}, step);
     run_for(5s);
   }
-  EXPECT_LE(get_running_cost_ms(), max_cost_ms + 3);
+  // The first region steps first, so only the packets in one direction become older.
+  EXPECT_LE(to_milliseconds((step > 0ms ? incoming : outgoing)->max_cost), kUsualCostMs + 8 + step_cost_ms);
+  EXPECT_LE(to_milliseconds((step > 0ms ? outgoing : incoming)->max_cost), kUsualCostMs + 8);
   EXPECT_LE(to_milliseconds(std::max(outgoing->cost.value(), incoming->cost.value())), kUsualCostMs);
   EXPECT_LE(measure_new_cost_ms(), kUsualCostMs);
 }
@@ -180,7 +184,7 @@ TEST_F(DeadlineProofTest, CorrectionOfAFalseKernelReachesRunningAndNewCallsThatN
   run_for(15s);
   ASSERT_LT(outgoing->cost.value(), -70ms);
   set_wall_error({2, 3}, 0ms);
-  run_for(7s);
+  run_for(3s);
   checks_cost = true;
   run_for(10s);
   EXPECT_LE(outgoing->cost.value(), 10ms);
@@ -194,13 +198,41 @@ TEST_F(DeadlineProofTest, RouteChangeThatImitatesAStandstillCostsRunningCallsAtM
   EXPECT_LE(get_running_cost_ms(), kUsualCostMs + 30);
 }
 
-// The timestamps are those of a corrected kernel on a trunk of 450 and 50 ms, whose packets are all late.
+// The timestamps are those of a corrected kernel on a trunk of 450 and 50 ms. See UndecidableStepTest.
 TEST_F(DeadlineProofTest, FalseStepCostsARunningCallAtMostItsSize) {
   start_regions(2, {250ms});
   set_wall_error({2, 3}, 200ms);
   run_for(15s);
   EXPECT_LE(get_running_cost_ms(), kUsualCostMs + 200);
+  EXPECT_LE(to_milliseconds(incoming->max_cost), kUsualCostMs + 4);
   report_expected_failure(get_running_cost_ms() > 100, "a false step of 200 ms silences a call on a trunk of 250 ms");
+}
+
+TEST_F(DeadlineProofTest, FalseStepThatANearRegionRefutesCostsLongCallsNothing) {
+  start_regions(3, {250ms});
+  for (const size_t index : {2, 3}) {
+    for (const size_t neighbour : {4, 5}) set_link(index, neighbour, {20ms});
+  }
+  run_for(10s);
+  set_wall_error({2, 3}, 200ms);
+  run_for(15s);
+  EXPECT_LE(get_running_cost_ms(), kUsualCostMs + 4);
+  EXPECT_LE(measure_new_cost_ms(), kUsualCostMs + 6);
+}
+
+TEST_F(DeadlineProofTest, CorrectionReachesACallThatChangesItsRouteSoonAfterIt) {
+  add_regions(2, {330ms, 150ms});
+  set_wall_error({2, 3}, -80ms);
+  checks_cost = false;
+  outgoing = &add_call({0, 2});
+  outgoing->sender.access = outgoing->receiver.access = {1ms};
+  run_for(15s);
+  set_wall_error({2, 3}, 0ms);
+  run_for(3s);
+  outgoing->route = {1, 3};
+  checks_cost = true;
+  run_for(10s);
+  EXPECT_LE(outgoing->cost.value(), 10ms);
 }
 
 TEST_F(DeadlineProofTest, BaselineThatArrivesLateEndsTheFalseCreditOfARunningCall) {
@@ -217,7 +249,7 @@ TEST_F(DeadlineProofTest, BaselineThatArrivesLateEndsTheFalseCreditOfARunningCal
   run_for(15s);
   ASSERT_LT(outgoing->cost.value(), -30ms);
   set_link(0, 1, {50ms});
-  run_for(8s);
+  run_for(4s);
   checks_cost = true;
   run_for(5s);
 }

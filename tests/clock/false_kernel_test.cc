@@ -89,9 +89,9 @@ TEST_P(WallClockErrorTest, AllRelaysRestartWithWrongWallClocksAndOtherRoutes) {
     hosts[index].wall_error = index == 0 ? GetParam() : -GetParam();
     restart_relay(index);
   }
-  // Either time can be the true one if causality allows the step.
-  const double step_ms = 2 * std::abs(to_milliseconds(GetParam()));
-  EXPECT_LE(run_calls(10s), 15 + (step_ms < 160 ? step_ms : 0));
+  // The longer direction pays for a step that makes its packets older, if causality allows it. See UndecidableStepTest.
+  const double step_ms = 2 * to_milliseconds(GetParam());
+  EXPECT_LE(run_calls(10s), 15 + (step_ms > 0 && step_ms <= 40 ? step_ms : 0));
 }
 
 TEST_P(WallClockErrorTest, RegionRebootsWithWrongWallClocks) {
