@@ -9,3 +9,6 @@ IPv6 socket, and nothing for browsers, which stay below that size. Test: `SendBa
 Payloads that are empty or above 1,468 bytes are still dropped, as the documents say. No WebRTC stack that was tested sends them.
 
 No independent test of this fix has been made.
+
+**Below an MTU of 1,260.** A model-run test then lost all payloads of 1,200 bytes over IPv4 with an MTU of 1,200, because IPv6's minimum was the threshold for both families. For IPv4 it is now 576 bytes.
+Small datagrams share the system call of large ones, so a flush with video costs two more `setsockopt` calls. `SendBatch.DatagramsWithADeadlineCrossASmallIpv4Mtu` failed without the fix.

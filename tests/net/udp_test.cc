@@ -120,6 +120,27 @@ TEST(SendBatch, OnlyDatagramsWithADeadlineAreFragmented) {
   EXPECT_EQ(batch.get_counters().dropped_datagrams, 1);
 }
 
+// Like a path with an MTU of 576 bytes.
+int drop_large_unfragmentable_datagram(int fd, mmsghdr* headers, unsigned int /*count*/, int flags) {
+  int mode = 0;
+  socklen_t mode_size = sizeof mode;
+  getsockopt(fd, IPPROTO_IP, IP_MTU_DISCOVER, &mode, &mode_size);
+  return mode != IP_PMTUDISC_DONT && headers->msg_hdr.msg_iov->iov_len > 548 ? 1 : sendmmsg(fd, headers, 1, flags);
+}
+
+TEST(SendBatch, DatagramsWithADeadlineCrossASmallIpv4Mtu) {
+  UdpSocket sender({.address = parse_address("127.0.0.1:0")});
+  const UdpSocket receiver({.address = parse_address("127.0.0.1:0")});
+  SendBatch batch(drop_large_unfragmentable_datagram);
+  batch.select_socket(sender);
+  const Instant deadline = read_unslewed_clock() + 1h;
+  for (const auto& [size, time] : {std::pair(549, deadline), {600, kNever}, {1200, deadline}, {1300, deadline}})
+    batch.commit_expiring_datagram({receiver.get_local_address()}, size, time);
+  batch.flush_datagrams();
+  const auto has_size = [](size_t expected) { return testing::Field(&Arrival::payload, testing::SizeIs(expected)); };
+  EXPECT_THAT(receive_arrivals(receiver, 3), testing::ElementsAre(has_size(549), has_size(1200), has_size(1300)));
+}
+
 // Like a preemption inside the system call, after its first message.
 int stall_after_first_message(int fd, mmsghdr* headers, unsigned int count, int flags) {
   const int sent_count = sendmmsg(fd, headers, 1, flags);
