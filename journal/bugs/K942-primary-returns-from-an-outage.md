@@ -11,3 +11,6 @@ The control nodes report a relay that is cut off, as before. A client that vanis
 **Test.** `TurnFailoverTest.PrimaryThatReturnsFromANetworkOutage...`, which had the same gap of 9,600 ms without the fix, and `.ClientThatVanishes*`. The tester's script passes on real processes (one run).
 
 **Cost.** If a client and its standby vanish within those seconds, only its peer gets an event, until the standby returns or the allocation expires. The serving relay checks its sibling's path once a second.
+
+**On hold.** A later model-run test found the bug in 6 of 24 calls without a track, whose RTCP is further apart than 2.5 s. The client's last check now counts too, for 3.5 s.
+`TurnFailoverTest.PrimaryThatReturns...OnHold` failed without that.

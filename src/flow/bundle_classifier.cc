@@ -14,23 +14,27 @@ constexpr double kAudioRateFactor = 1.1;
 constexpr Duration kMaxRtcpBacklog = 200ms;
 // Holds a flight of the handshake. A busy data channel exceeds it.
 constexpr Duration kMaxDtlsBacklog = 400ms;
+// A voice call has little RTCP, and no other layer for it. The checks and the handshake of its start must leave it
+// room.
+constexpr Duration kMaxVoiceRtcpBacklog = 550ms;
 // Beyond this the policer drops audio, which therefore takes no room.
 constexpr Duration kMaxBacklog = 600ms;
 
 }  // namespace
 
-Layer BundleClassifier::select_layer(Instant now, Bytes datagram, uint32_t audio_kbit_s) {
-  if (!is_audio(now, datagram)) return Layer::kVideo0;
+Layer BundleClassifier::select_layer(Instant now, Bytes datagram, uint32_t audio_kbit_s, bool admits_video) {
+  if (!is_audio(now, datagram, admits_video)) return Layer::kVideo0;
   const DataRate rate = DataRate::from_kbit_s(audio_kbit_s * kAudioRateFactor);
   const Duration duration = std::max(kAudioLayerInterval, audio_kbit_s > 0 ? rate.get_time_for(datagram.size()) : 0us);
   audio_busy_time_ = std::clamp(audio_busy_time_, now, now + kMaxBacklog) + duration;
   return Layer::kAudio;
 }
 
-bool BundleClassifier::is_audio(Instant now, Bytes datagram) {
+bool BundleClassifier::is_audio(Instant now, Bytes datagram, bool admits_video) {
   if (is_rtp_or_rtcp(datagram) && !is_rtcp_type(get_payload_type(datagram)))
     return streams_.classify_packet(now, datagram);
-  return is_stun(datagram) || audio_busy_time_ - now < (is_dtls(datagram) ? kMaxDtlsBacklog : kMaxRtcpBacklog);
+  const Duration max_rtcp_backlog = admits_video ? kMaxRtcpBacklog : kMaxVoiceRtcpBacklog;
+  return is_stun(datagram) || audio_busy_time_ - now < (is_dtls(datagram) ? kMaxDtlsBacklog : max_rtcp_backlog);
 }
 
 }  // namespace wovenline

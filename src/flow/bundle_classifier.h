@@ -18,10 +18,11 @@ class BundleClassifier {
 
   // RTP is audio or video0 by its stream. The session depends on the rest, so that travels with audio, which is
   // shed last, as far as audio leaves room. audio_kbit_s is the admitted rate, or 0 if it is unknown.
-  Layer select_layer(Instant now, Bytes datagram, uint32_t audio_kbit_s);
+  // Unless admits_video, whatever is not audio will be dropped.
+  Layer select_layer(Instant now, Bytes datagram, uint32_t audio_kbit_s, bool admits_video = true);
 
  private:
-  bool is_audio(Instant now, Bytes datagram);
+  bool is_audio(Instant now, Bytes datagram, bool admits_video);
 
   RtpStreamTable streams_;
   // When the packets of the audio layer so far would have been sent, at the highest rate.

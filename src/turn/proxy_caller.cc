@@ -209,8 +209,8 @@ void ProxyCaller::send_payload(Instant arrival_time, Bytes payload) {
   if (owes_handover_report()) send_report();
   // The client measures its round trip by these, and would retransmit what is still in the queue.
   const bool follows_video = is_sender_report(payload) && shaper_.has_backlog();
-  if (!follows_video &&
-      classifier_.select_layer(now, payload, get_session().get_grant().rates_kbit_s[0]) == Layer::kAudio) {
+  const LayerRates& rates_kbit_s = get_session().get_grant().rates_kbit_s;
+  if (!follows_video && classifier_.select_layer(now, payload, rates_kbit_s[0], rates_kbit_s[1] > 0) == Layer::kAudio) {
     audio_time_ = now;
     seal_and_send(arrival_time, Stream::kAudio, payload);
   } else if (is_video_declined(payload)) {

@@ -16,6 +16,8 @@ constexpr Duration kRouteRecoveryTime = 3s;
 // Several intervals of audio, and less than the silence of the peer that changes a status.
 constexpr Duration kMinClientSilenceDuration = 200ms;
 constexpr Duration kContactCheckInterval = 1s;
+// libwebrtc checks its pair every 2.5 s, and a failure of the sibling takes some time to show.
+constexpr Duration kMaxCheckInterval = 3500ms;
 // A client that follows a takeover, or restarts ICE, stops using this relay within this time of its last contact.
 constexpr Duration kMaxMoveDuration = 5s;
 // An ICE restart has ended by then.
@@ -109,7 +111,7 @@ bool SiblingRelay::is_unreachable(RelayId relay) {
   return path->is_egress_suspect && worker_.now - path->failure_time >= kFailureConfirmationTime + 4 * delay;
 }
 
-bool SiblingRelay::may_have_taken_over(Instant data_time) {
+bool SiblingRelay::may_have_taken_over(Instant data_time, Instant check_time) {
   const Instant now = worker_.now;
   if (id_ == kNoRelay) return false;
   const bool is_client_silent = now - data_time > kMinClientSilenceDuration;
@@ -118,7 +120,7 @@ bool SiblingRelay::may_have_taken_over(Instant data_time) {
   contact_check_time_ = now;
   if (!is_unreachable(id_)) contact_time_ = now;
   return is_client_silent && contact_time_ != now && data_time < contact_time_ + kMaxMoveDuration &&
-         contact_time_ < data_time + kNoticeLifetime;
+         contact_time_ < std::max(data_time + kNoticeLifetime, check_time + kMaxCheckInterval);
 }
 
 bool SiblingRelay::confirm_failure() {

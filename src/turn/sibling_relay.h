@@ -74,7 +74,8 @@ class SiblingRelay {
   bool confirm_failure();
   // Whether the sibling has been unreachable since about data_time, when the client's last data arrived here. It may
   // then serve the client, and cannot say so. The serving relay calls it several times a second.
-  bool may_have_taken_over(Instant data_time);
+  // A client on hold sends little but its checks, the last of which has arrived at check_time.
+  bool may_have_taken_over(Instant data_time, Instant check_time);
 
  private:
   void forward_packet_to(RelayId relay, Packet packet);

@@ -295,7 +295,7 @@ void TurnSession::detach_moved_caller() {
 void TurnSession::update_state() {
   const Instant now = worker_.now;
   pairs_.handle_timeouts(now);
-  if (state_ == State::kServing && sibling_.may_have_taken_over(data_time_)) resume_time_ = now;
+  if (state_ == State::kServing && sibling_.may_have_taken_over(data_time_, check_time_)) resume_time_ = now;
   if (state_ == State::kStandby) {
     // No packet of the peer arrives if its relay has failed too.
     has_sibling_failed_ = pairs_.is_steered() && sibling_.confirm_failure();

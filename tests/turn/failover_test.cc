@@ -498,6 +498,22 @@ TEST_F(TurnFailoverTest, PrimaryThatReturnsFromANetworkOutageReportsOnlyTheOutag
   EXPECT_EQ(record.counts.bad_window_count, 0);
 }
 
+TEST_F(TurnFailoverTest, PrimaryThatReturnsFromANetworkOutageRecordsTheMoveOfAClientOnHold) {
+  for (int round = 0; round < 2; ++round) {
+    primary_.send_channel_data(make_check("peer:own", ++transaction_));
+    send_media(mesh_, {&peer_}, 2s);
+  }
+  cut_off_relay(1);
+  send_media(mesh_, {&peer_}, 400ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 15s);
+  mesh_.link_filter = [](const auto&) { return true; };
+  send_media(mesh_, {&standby_, &peer_}, 10s);
+  const LoadReport report = mesh_.get_relay(1).build_load_report();
+  EXPECT_TRUE(report.status_changes.empty());
+  EXPECT_EQ(report.ended_calls.at(0).session.end, SessionEnd::kMoved);
+}
+
 TEST_F(TurnFailoverTest, ClientThatVanishesAfterItsStandbyFailsIsReported) {
   mesh_.pause_relay(3, 1h);
   send_media(mesh_, {&primary_, &peer_}, 6s);
@@ -751,6 +767,24 @@ TEST_P(TurnSdkPeerTest, DrainLosesNoAudioOfThePeer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(PeerPrimaries, TurnSdkPeerTest, testing::Values(1, 2));
+
+TEST(TurnVoiceCallTest, BurstOfChecksDisplacesNoRtcp) {
+  TurnMesh mesh("ab");
+  TurnTestClient& first = mesh.add_client(1, TurnMesh::make_credential(mesh.issue_ticket(5, 0, {1}, {2}, 24h, {128})));
+  TurnTestClient& second = mesh.add_client(2, TurnMesh::make_credential(mesh.issue_ticket(5, 1, {2}, {1}, 24h, {128})));
+  for (TurnTestClient* client : {&first, &second}) ASSERT_EQ(client->allocate_address(), kNone);
+  first.bind_channel(second.relayed_address);
+  second.bind_channel(first.relayed_address);
+  send_media(mesh, {&first, &second}, 1s);
+  for (uint8_t index = 0; index < 45; ++index) first.send_channel_data(encode_stun({.transaction_id = {index}}));
+  const ByteVector feedback{0x8f, 205, 0, 1, 0, 0, 0, 0};
+  for (int step = 0; step < 20; ++step) {
+    first.send_channel_data(feedback);
+    send_media(mesh, {&first}, 60ms);
+  }
+  EXPECT_EQ(std::ranges::count(second.deliveries, feedback, &TurnTestClient::Delivery::payload), 20);
+  EXPECT_EQ(count_packets({&second}), 110);
+}
 
 // A client has allocated at both relays, and has sent nothing to its peer, an SDK.
 class TurnRingingTest : public testing::Test {
