@@ -12,6 +12,9 @@ Ending a degradation at a timeout was rejected, because it would call a vanished
 
 **Cost.** One more event for a degraded close, and up to 32,768 remembered participants on each worker.
 
-**Left.** If both applications die while one is degraded, and both open the call again on other relays, nobody knows of the old status.
+**On other relays.** If both applications died and opened the call elsewhere, no relay knew of the old status. A relay now lists each opening in its next load report. The control nodes remember who is degraded (`DegradedCallerTable`),
+and write the recovery. That costs one entry of a report for each opening. `TurnCallerMonitorTest.OpeningOnAnotherRelay*` and `StatusChangeTest.HealthyOpeningOnAnotherRelay*` failed without it.
+
+**Left.** A control node that has restarted since the degradation does not know of it.
 
 **Tests.** `StatusChangeTest.*`.

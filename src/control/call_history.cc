@@ -113,11 +113,25 @@ void CallHistoryTable::add_report(Instant now, const LoadReport& report, const R
                        .arrival_time = now,
                        .is_repeated = change.record_id - report.incarnation < first_new_number});
   }
+  add_openings(now, send_time, report);
   // A relay that has long had the leader's replies has had the revocation of each deleted call.
   if (report.record_range && report.record_range->leader_contact_duration > 2 * kSessionWaitTime) return;
   for (const ActiveCall& call : report.active_calls) {
     if (const auto entry = entries_.find(call.call_id); entry != entries_.end() && entry->second.history.record)
       entry->second.history.record_listing(report.contact.id, now);
+  }
+}
+
+void CallHistoryTable::add_openings(Instant now, Instant send_time, const LoadReport& report) {
+  // Before any change of the new session.
+  const Instant time = send_time - std::max<int>(report.slice_count, 1) * kLoadReportInterval;
+  for (const ActiveCall& call : report.active_calls) {
+    if (!call.is_opening || !degraded_callers_.was_degraded_before(time, call.call_id, call.participant)) continue;
+    // All nodes derive the same event ID.
+    const uint64_t stamp =
+        combine_hashes(report.incarnation, report.send_time.value_or(Instant{}).time_since_epoch() / 1s);
+    const uint64_t record_id = combine_hashes(combine_hashes(stamp, call.participant), call.call_id);
+    add_status_change({{.call_id = call.call_id, .participant = call.participant, .record_id = record_id}, time, now});
   }
 }
 
@@ -249,6 +263,7 @@ void CallHistoryTable::add_deletion(const CallRecord& record, Instant min_admiss
 
 void CallHistoryTable::add_status_change(const ReportedStatusChange& change) {
   if (!kStatusChangeLimit.check_capacity(status_changes_.size(), kMaxStatusChangeCount)) return record_loss();
+  degraded_callers_.record_change(change.time, change.change);
   status_changes_.emplace_back(change).complete_time =
       std::min(change.arrival_time, coverage_.get_peer_complete_time());
 }
@@ -313,9 +328,11 @@ void CallHistoryTable::take_status_changes(Instant now, const Ledger& ledger, En
     } else if (ledger_time_ < reported.arrival_time) {
       progress_.wait_start_time = reported.arrival_time;
       break;
-    } else if (!reported.is_repeated && reported.time < std::max(follow_start_time_, forgotten_deletion_time_)) {
+    } else {
+      degraded_callers_.erase_call(reported.change.call_id);
       // The call may have been live at the time of the change.
-      record_loss();
+      if (!reported.is_repeated && reported.time < std::max(follow_start_time_, forgotten_deletion_time_))
+        record_loss();
     }
   }
   progress_.complete_time = std::min(status_changes_.empty() ? now : status_changes_.front().complete_time,
@@ -389,6 +406,7 @@ void CallHistoryTable::check_entry(Instant now, CallId call_id, const Ledger& le
 void CallHistoryTable::erase_entry(CallId call_id) {
   const CallHistory history = std::move(entries_.extract(call_id).mapped().history);
   if (history.record) forgotten_deletion_time_ = std::max(forgotten_deletion_time_, history.deletion_time);
+  degraded_callers_.erase_call(call_id);
 }
 
 EndedCalls CallHistoryTable::take_ended_calls(Instant now, const Ledger& ledger, const RelayRegistry& registry) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "control/degraded_caller_table.h"
 #include "control/ledger.h"
 #include "control/record_completeness.h"
 
@@ -154,6 +155,7 @@ class CallHistoryTable {
   std::shared_ptr<const CallRecord> find_call_record(CallId call_id, const Ledger& ledger) const;
   Instant resolve_admission_time(Instant min_admission_time) const;
   void sweep_admission_times(const Ledger& ledger);
+  void add_openings(Instant now, Instant send_time, const LoadReport& report);
   void take_status_changes(Instant now, const Ledger& ledger, EndedCalls& ended);
   void update_complete_sequence();
   void schedule_check(Instant earliest_time, CallId call_id, Entry& entry);
@@ -165,6 +167,7 @@ class CallHistoryTable {
   std::set<std::tuple<Instant, uint64_t, CallId>> checks_;
   std::vector<ReportedSession> unsaved_sessions_;
   std::deque<ReportedStatusChange> status_changes_;
+  DegradedCallerTable degraded_callers_;
   // Of the entries with needs_event: a batch before the deletion, and the call.
   std::deque<std::pair<uint64_t, CallId>> untaken_deletions_;
   HistoryProgress progress_;

@@ -80,12 +80,14 @@ struct ActiveCall {
   ParticipantIndex participant = 0;
   // As in CallerStatusChange.
   StatusReason reason = StatusReason::kNone;
+  // participant has just opened the call, and counts as healthy until a status change says otherwise.
+  bool is_opening = false;
 
   bool is_well_formed() const { return participant < 2; }
   auto operator<=>(const ActiveCall&) const = default;
   auto tie_fields() {
     return std::tuple(field<1>(call_id), field<2>(revision), field<3>(rates_hash), field<4>(turn_instance_id),
-                      field<5>(participant), field<6>(reason));
+                      field<5>(participant), field<6>(reason), field<7>(is_opening));
   }
 };
 

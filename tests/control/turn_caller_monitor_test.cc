@@ -58,6 +58,21 @@ TEST_F(TurnCallerMonitorTest, GetNamesTheServingRelayUntilItFails) {
   EXPECT_THAT(execute_request({CallMethod::kGet, "call-0"}).turn_relays, ElementsAre(kNoRelay, kNoRelay));
 }
 
+// K709. Any kind of participant has such a listing.
+TEST_F(TurnCallerMonitorTest, OpeningOnAnotherRelayEndsOnlyAnEarlierDegradation) {
+  const auto open_call = [&] {
+    mesh_.get_report(2).active_calls = {{.call_id = call_id_, .participant = 1, .is_opening = true}};
+    const std::vector<StatusReason> reasons = collect_reasons(kCallSliceCount * kLoadReportInterval);
+    mesh_.get_report(2).active_calls.clear();
+    return reasons;
+  };
+  EXPECT_THAT(open_call(), IsEmpty());
+  mesh_.set_running(1, false);
+  EXPECT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));
+  EXPECT_THAT(open_call(), ElementsAre(StatusReason::kNone));
+  EXPECT_THAT(open_call(), IsEmpty());
+}
+
 TEST_F(TurnCallerMonitorTest, PauseEndsWithTheNextListing) {
   mesh_.set_running(1, false);
   EXPECT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "mesh/memory_mesh.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -42,6 +41,31 @@ TEST_F(StatusChangeTest, HeartbeatThatAPausedRelayReadsLateKeepsItsTime) {
   EXPECT_LT(reasons_.begin()->first - pause_time, 2s);
 }
 
+TEST(ReplacedInstanceStatusTest, ReturnFromAnOutageDegradesNobody) {
+  MemoryMesh mesh{std::vector<RelayConfig>(3)};
+  const auto [caller, peer] = mesh.add_call(5);
+  mesh.run_for(3s);
+  bool is_offline = true;
+  mesh.filter = [&, address = caller.address](const MemoryMesh::Datagram& datagram) {
+    return !is_offline || (datagram.source != address && datagram.destination != address);
+  };
+  const MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {3}, {2}));
+  // The successor does not reach the first instance's relay.
+  mesh.filter = [&, other = mesh.filter](MemoryMesh::Datagram& datagram) {
+    return other(datagram) && (datagram.source != successor.address || datagram.destination != mesh.get_address(1));
+  };
+  mesh.run_for(14s);
+  for (const RelayId relay : {1, 2, 3}) mesh.get_relay(relay).build_load_report();
+  is_offline = false;
+  mesh.run_for(8s);
+  ASSERT_EQ(caller.client->get_status_reason(), StatusReason::kReplaced);
+  ASSERT_EQ(successor.client->get_status(), CallStatus::kConnected);
+  for (const RelayId relay : {1, 2, 3}) {
+    for (const CallerStatusChange& change : mesh.get_relay(relay).build_load_report().status_changes)
+      EXPECT_EQ(change.reason, StatusReason::kNone) << relay;
+  }
+}
+
 TEST_F(StatusChangeTest, CloseEndsADegradation) {
   degrade_first_caller();
   mesh_.close_caller(call_.first);
@@ -60,8 +84,8 @@ TEST_F(StatusChangeTest, HealthyOpeningEndsTheDegradationOfALostOne) {
   EXPECT_FALSE(is_first_caller_degraded());
 }
 
-// A known issue. Only the relay that has seen the timeout knows of the old status.
-TEST_F(StatusChangeTest, HealthyOpeningOnAnotherRelayIsExpectedToLeaveTheDegradationOfALostOne) {
+// Only the control nodes know of the old status.
+TEST_F(StatusChangeTest, HealthyOpeningOnAnotherRelayIsListedOnce) {
   degrade_first_caller();
   call_.first.client.reset();
   call_.second.client.reset();
@@ -69,9 +93,13 @@ TEST_F(StatusChangeTest, HealthyOpeningOnAnotherRelayIsExpectedToLeaveTheDegrada
   mesh_.add_caller(mesh_.issue_ticket(5, 0, {2}, {1}));
   mesh_.add_caller(mesh_.issue_ticket(5, 1, {1}, {2}));
   mesh_.run_for(3s);
-  report_expected_failure(is_first_caller_degraded(),
-                          "a participant stays degraded if both callers die and reopen on other relays");
-  EXPECT_LE(reasons_.size(), 3);
+  for (const int expected_count : {1, 0}) {
+    const std::vector<ActiveCall> calls = mesh_.get_relay(2).build_load_report().active_calls;
+    EXPECT_EQ(
+        std::ranges::count_if(calls, [](const ActiveCall& call) { return call.is_opening && call.participant == 0; }),
+        expected_count);
+    mesh_.run_for(3s);
+  }
 }
 
 }  // namespace

@@ -9,6 +9,9 @@ namespace {
 // Bounds the events that one caller can cause.
 constexpr Duration kMinStatusChangeInterval = 1s;
 
+// An instance that returns from an outage has learnt by then whether another has replaced it.
+constexpr Duration kMaxStatusHold = 2s;
+
 // Over a round trip. Later counts take a record of their own.
 constexpr Duration kFinalCountsTimeout = 500ms;
 // The diagnostics name an excess for this long.
@@ -39,11 +42,20 @@ void CallerSession::record_heartbeat(bool starts_span) {
   if (!recorder_) {
     recorder_ = std::make_unique<SessionRecorder>(time, get_details());
     has_reported_start_ = false;
+    if (is_degraded() && heartbeat_.reason == StatusReason::kNoRelay && !selected_link_->is_local() &&
+        worker_.now >= status_report_time_ + kMinStatusChangeInterval)
+      held_status_time_ = time;
     // An instance with an introduction's counts has had a session, which may have ended while it was degraded.
     const bool has_earlier_session =
         heartbeat_.introduction && heartbeat_.introduction->counted_quality != ReceptionCounts();
     const bool has_ended_degraded = parts_.callers.take_degraded_end(grant_);
     reported_degradation_ = has_earlier_session || has_ended_degraded ? std::nullopt : std::optional(false);
+    if (reported_degradation_ && !continues_call) {
+      ActiveCall opening = make_active_call(grant_);
+      opening.participant = grant_.participant;
+      opening.is_opening = true;
+      worker_.shared.board.add_new_call(opening);
+    }
   }
   if (continues_call && !std::exchange(has_reported_start_, true)) {
     report_quality({.end = SessionEnd::kOngoing});
@@ -51,8 +63,15 @@ void CallerSession::record_heartbeat(bool starts_span) {
   }
   recorder_->record_state(time, get_details());
   if (selected_link_->is_unconfirmed_) return;
+  if (held_status_time_ != kNever && !heartbeat_.reaches_peer && time - held_status_time_ < kMaxStatusHold) return;
+  release_held_status();
   if (reported_degradation_ != is_degraded() && worker_.now >= status_report_time_ + kMinStatusChangeInterval)
     report_status_change(time, is_degraded() ? heartbeat_.reason : StatusReason::kNone);
+}
+
+void CallerSession::release_held_status() {
+  if (held_status_time_ != kNever)
+    report_status_change(std::exchange(held_status_time_, kNever), StatusReason::kNoRelay);
 }
 
 void CallerSession::report_status_change(Instant time, StatusReason reason) {
@@ -92,6 +111,9 @@ void CallerSession::finish_recording(SessionEnd end, Instant end_time) {
   SessionSummary summary = recorder_->take_summary(end_time, get_details(), end);
   summary.age_ms += (worker_.now - end_time) / 1ms;
   report_quality(summary);
+  // The status of a replaced instance is not that of the participant.
+  if (end == SessionEnd::kReplaced || state_ == State::kDeleted) held_status_time_ = kNever;
+  release_held_status();
   // A later opening of the call may not know of this one, and would not report that it is healthy.
   if (reported_degradation_.value_or(false) && state_ != State::kDeleted) {
     if (end == SessionEnd::kClosed) report_status_change(end_time, StatusReason::kNone);

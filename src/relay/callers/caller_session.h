@@ -231,6 +231,7 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   void report_quality(const SessionSummary& summary);
   // reason is kNone unless the caller is degraded.
   void report_status_change(Instant time, StatusReason reason);
+  void release_held_status();
 
   uint64_t closed_link_bytes_ = 0;
   // Null on a standby.
@@ -238,6 +239,8 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   // What the control nodes take is_degraded to be; nullopt if another primary may have told them.
   std::optional<bool> reported_degradation_;
   Instant status_report_time_ = kDistantPast;
+  // Of the `no_relay` with which the session has begun, while that is not reported yet.
+  Instant held_status_time_ = kNever;
   // Both are set by await_final_counts.
   Instant record_deadline_ = kNever;
   SessionEnd awaited_end_ = SessionEnd::kLost;
