@@ -9,6 +9,9 @@
 **What failed.** Requiring the report's receipt for the selected ingress and egress covers a dead egress. But it changed the heartbeats on lossy links, and `CopiesOfAudioDoNotOverloadAPolicer` fell to 89.95%, below its bound of 90%;
 that was not traced. And receipts do not name transit relays: 2 of 216 records of one run still had such a route, and two other runs had none.
 
-**What remains.** A route is listed if the peer hears the caller through detours or another egress for two heartbeats. A full fix needs the delivering route in the receipts.
+**Second attempt.** The SDK remembers whether the last report with receipts had the selected pair, so a report without any changes nothing. A trace showed why the flag was wrong: a new peer that has heard nothing is not yet `peer_silent`.
+`RecordedRouteTest` failed without that.
 
-**Tests.** `HangUpAtStandbyTest.RecordsNoRouteThatWasFirstUsedAfterThePeersClose`, and the expected failure `RecordedRouteTest`.
+**What remains.** A route is listed if the peer hears the caller through detours to the same egress for two heartbeats. A full fix needs the delivering route in every receipt. A route that is used for under a second can be missing.
+
+**Tests.** `HangUpAtStandbyTest.RecordsNoRouteThatWasFirstUsedAfterThePeersClose`, and `RecordedRouteTest`.

@@ -18,9 +18,13 @@ class AudioGapMeter {
     const Duration send_span = send_time - last_->send_time;
     const int64_t packet_count = index - last_->index;
     record_gap(now - last_->time - (packet_count > 0 ? get_pause(send_span, packet_count) : 0us));
-    if (packet_count == 1 && send_span <= kMaxAudioInterval) record_interval(send_span);
+    packet_count == 1 ? record_successive_packet(send_span) : discard_batch();
     last_ = packet_count > 0 ? Delivery{now, send_time, index} : Delivery{now, last_->send_time, last_->index};
   }
+
+  bool has_seen_pause() const { return has_seen_pause_; }
+  // Of a sender that does not pause in duration, with a quarter's error of its interval.
+  int64_t get_min_packet_count(Duration duration) const { return duration / (interval_ * 5 / 4); }
 
   void record_gap(Duration gap) { longest_gap_ = std::max(longest_gap_, gap); }
 
@@ -41,8 +45,28 @@ class AudioGapMeter {
 
   // Above the longest audio frame, 120 ms.
   static constexpr Duration kMaxAudioInterval = 150ms;
-  // Averages over the bursts of a sender that hands over several packets at once.
   static constexpr int kIntervalSampleCount = 16;
+
+  // Half of the shortest interval that relays allow.
+  static constexpr Duration kMaxIntervalInBatch = 4ms;
+
+  // The packets that a sender hands over at once share the time until its next batch.
+  void record_successive_packet(Duration send_span) {
+    batch_span_ += send_span;
+    ++batch_size_;
+    if (send_span < kMaxIntervalInBatch) return;
+    const Duration interval = std::max(batch_span_ / batch_size_, kMaxIntervalInBatch);
+    has_seen_pause_ |= interval > kMaxAudioInterval;
+    for (int index = 0; interval <= kMaxAudioInterval && index < std::min<int64_t>(batch_size_, kIntervalSampleCount);
+         ++index)
+      record_interval(interval);
+    discard_batch();
+  }
+
+  void discard_batch() {
+    batch_span_ = {};
+    batch_size_ = 0;
+  }
 
   void record_interval(Duration send_span) {
     interval_ += (send_span - interval_) / kIntervalSampleCount;
@@ -63,6 +87,9 @@ class AudioGapMeter {
   Duration interval_ = kAssumedAudioInterval;
   int sample_count_ = 0;
   Duration first_sample_sum_{};
+  Duration batch_span_{};
+  int64_t batch_size_ = 0;
+  bool has_seen_pause_ = false;
   Duration longest_gap_{};
 };
 

@@ -126,7 +126,8 @@ void ReceptionMonitor::record_progress(Instant now, Instant send_time, Layer lay
                 .end_window_index = judged_window_count_,
                 .last_packet_index = index,
                 .missed_count = advance,
-                .min_bad_count = static_cast<int64_t>(get_max_loss_count(now)) + 1};
+                .min_bad_count = static_cast<int64_t>(get_max_loss_count(now)) + 1,
+                .min_window_count = gaps_.has_seen_pause() ? 0 : gaps_.get_min_packet_count(kLossWindowDuration)};
     review_silence();
   }
   rates_[to_index(layer)].add_packets(send_time, advance);
@@ -149,7 +150,11 @@ void ReceptionMonitor::record_progress(Instant now, Instant send_time, Layer lay
 
 // The peer had paused during part of the silence, if too few packets are missing to make all its windows bad.
 void ReceptionMonitor::review_silence() {
-  withdraw_bad_windows(silence_->first_window_index + silence_->missed_count / silence_->min_bad_count);
+  int64_t window_count = silence_->missed_count / silence_->min_bad_count;
+  // The packets of a steady sender are contiguous. judge_windows covers the window in which the silence ends.
+  if (silence_->min_window_count > 0)
+    window_count = std::min(window_count, silence_->missed_count / silence_->min_window_count + 1);
+  withdraw_bad_windows(silence_->first_window_index + window_count);
 }
 
 // The peer's packets before the contact are taken to be spread evenly over its uptime.
@@ -271,6 +276,14 @@ bool ReceptionMonitor::is_audio_degraded(Instant now) {
   });
   return has_restarted ||
          (!missing_audio_.is_empty() && missing_audio_.exceeds_loss_count(now, get_max_loss_count(now)));
+}
+
+bool ReceptionMonitor::has_contact_ended_outage(Instant now) const {
+  return contact_.outage > kMaxLossFraction * kLossWindowDuration && now - contact_.time < kMaxUndecidedAge;
+}
+
+bool ReceptionMonitor::has_undecided_losses(Instant now) const {
+  return missing_audio_.exceeds_loss_count(now + kMaxUndecidedAge, get_max_loss_count(now));
 }
 
 bool ReceptionMonitor::is_path_too_slow(Instant now) const {

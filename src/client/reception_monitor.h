@@ -47,6 +47,11 @@ class ReceptionMonitor {
   DecoderModel& get_decoder() { return decoder_; }
   // Whether over 2% of the audio of some recent 5 s was not delivered, or the peer has just restarted.
   bool is_audio_degraded(Instant now);
+  // Whether the peer has just been heard for the first time, after an outage that may have cost
+  // over 2% of a window.
+  bool has_contact_ended_outage(Instant now) const;
+  // Whether the missing audio would degrade the call once it has been judged.
+  bool has_undecided_losses(Instant now) const;
   // Whether the peer's audio and reports arrive, but none of them clearly within the deadline.
   bool is_path_too_slow(Instant now) const;
   ReceptionCounts get_counts(Instant now) const;
@@ -75,6 +80,8 @@ class ReceptionMonitor {
     int64_t missed_count = 0;
     // The fewest missed packets of a bad window.
     int64_t min_bad_count = 1;
+    // The fewest packets that fill a window, if the peer has never paused. Otherwise 0.
+    int64_t min_window_count = 0;
   };
 
   ReceptionCounters& find_or_add_counters(InstanceId id);

@@ -38,7 +38,10 @@ bool StatusMonitor::update_status(Instant now, const AccessView& access, std::op
 bool StatusMonitor::awaits_peer_verdict(Instant now, const AccessView& access, const StatusWithReason& status) {
   const bool is_unreachable = status.first == CallStatus::kUnreachable;
   // Audio that a ringing caller sends through a working relay is no loss.
-  const bool is_outage = is_unreachable && (peer_.has_received_from_peer() || access.notice == nullptr);
+  // The first contact may show that the peer was in the call too, and has heard nothing.
+  const bool has_late_contact = get_status() == CallStatus::kUnreachable && monitor_.has_contact_ended_outage(now);
+  const bool is_outage =
+      (has_late_contact && peer_.get_report().reception != Reception::kGood) || (is_unreachable && (peer_.has_received_from_peer() || access.notice == nullptr));
   if (is_outage && now - access.audio_offer_time < kUnreachableTimeout) exposed_audio_time_ = now;
   if (status.first == CallStatus::kDegraded || peer_.get_report().closed) exposed_audio_time_ = kDistantPast;
   has_lacked_relay_ = get_status() == CallStatus::kUnreachable && (has_lacked_relay_ || access.notice == nullptr);
@@ -46,6 +49,7 @@ bool StatusMonitor::awaits_peer_verdict(Instant now, const AccessView& access, c
   if (is_unreachable || peer_.get_report().reception != Reception::kGood) bad_reception_time_ = now;
   // The peer's audio of that time is not judged yet.
   if (has_lacked_relay_ && now - bad_reception_time_ < kLossDecisionDelay) return true;
+  if (has_late_contact && is_outage_unjudged_) return true;
   return get_status() == CallStatus::kUnreachable && now - exposed_audio_time_ < kLossLifetime &&
          now - bad_reception_time_ < kDeliveryDeadline + kLossDecisionDelay;
 }
@@ -57,6 +61,7 @@ void StatusMonitor::update_reception(Instant now) {
   } else {
     reception_ = monitor_.is_audio_degraded(now) ? Reception::kDegraded : Reception::kGood;
   }
+  is_outage_unjudged_ = reception_ == Reception::kGood && get_status() == CallStatus::kUnreachable && monitor_.has_contact_ended_outage(now) && monitor_.has_undecided_losses(now);
   if (monitor_.is_path_too_slow(now)) slow_path_time_ = now;
   // The reason lasts as long as the losses that it caused degrade the call.
   is_receive_path_too_slow_ = now - slow_path_time_ <= (reception_ == Reception::kDegraded ? kLossLifetime : 0s) &&

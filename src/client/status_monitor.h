@@ -28,7 +28,7 @@ class StatusMonitor {
   CallStatus get_status() const { return status_.first; }
   StatusReason get_reason() const { return status_.second; }
   // The next two are for the report to the peer.
-  Reception get_reception() const { return reception_; }
+  Reception get_reception() const { return is_outage_unjudged_ ? Reception::kUnreachable : reception_; }
   bool is_receive_path_too_slow() const { return is_receive_path_too_slow_; }
   bool is_receive_clock_uncertain() const { return is_receive_clock_uncertain_; }
 
@@ -46,6 +46,8 @@ class StatusMonitor {
   const ProofMonitor& proof_;
   StatusWithReason status_{CallStatus::kConnecting, StatusReason::kNone};
   Reception reception_ = Reception::kGood;
+  // The first contact has ended an outage whose losses will degrade the call, unless those packets still arrive.
+  bool is_outage_unjudged_ = false;
   bool is_receive_path_too_slow_ = false;
   bool is_receive_clock_uncertain_ = false;
   // The call has had no relay since it became unreachable.

@@ -113,7 +113,8 @@ void DecoderModel::record_sender_report(Instant send_time, const PeerReport& rep
   for (size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
     LayerState& state = layers_[layer_index];
     const PacketIndex index = counters.get_highest_index(kAllLayers[layer_index]).value_or(0);
-    if (send_time - first_report_time_ < kRequestTimeout) state.contact_index = index;
+    if (send_time - first_report_time_ < kRequestTimeout && (report.peer_silent || !state.contact_index))
+      state.contact_index = index;
     if (report.sent_counts[layer_index] == 0) continue;
     const bool has_advanced = std::exchange(state.reported_index, index) != index;
     // A reordered report is older than the packet of index.

@@ -48,7 +48,7 @@ class DecoderModel {
     std::optional<PacketIndex> next_index;
     // Those after a missing packet, by index. They leave within a deadline, in which DuplicateFilter bounds them.
     std::vector<DeliveredPacket> waiting_packets;
-    // The last packet that was sent before the answer to this receiver's first report was due.
+    // The last packet that was sent before the sender heard this receiver, within a second of the first report.
     std::optional<PacketIndex> contact_index;
     // The last packet that a report has counted, and the send time of the first such report.
     std::optional<PacketIndex> reported_index;

@@ -348,6 +348,36 @@ TEST(SuspendedSenderTest, CausesNoBadWindowIfAllItsAudioArrives) {
   EXPECT_EQ(counts.bad_window_count, 0);
 }
 
+TEST(SuspendedSenderTest, LossJustBeforeTheSuspensionMakesAtMostTwoWindowsBad) {
+  MemoryMesh mesh{{{}, {}}};
+  const auto [sender, receiver] = mesh.add_call(5);
+  mesh.run_for(5s);
+  mesh.block_address(sender.address, 600ms);
+  std::unique_ptr<Client> suspended_client = std::move(sender.client);
+  mesh.run_for(22s);
+  sender.client = std::move(suspended_client);
+  mesh.run_for(8s);
+  mesh.close_caller(receiver);
+  mesh.run_for(100ms);
+  const ReceptionCounts counts = mesh.get_relay(2).build_load_report().ended_calls.back().counts;
+  ASSERT_NEAR(counts.expected_packets[0] - counts.on_time_packets[0], 30, 10);
+  EXPECT_GE(counts.bad_window_count, 1);
+  EXPECT_LE(counts.bad_window_count, 2);
+}
+
+TEST(AudioGapMeterTest, OutageOfASenderOfBatchesCountsWhole) {
+  for (const int batch_size : {2, 5, 10, 25}) {
+    AudioGapMeter meter;
+    const auto deliver_packet = [&](PacketIndex index) {
+      const Instant time = Instant{} + index / batch_size * batch_size * 20ms;
+      meter.record_delivery(time, time, index);
+    };
+    for (PacketIndex index = 0; index < 200; ++index) deliver_packet(index);
+    deliver_packet(500);
+    EXPECT_GE(meter.get_longest_gap(Instant{}, 0), 6s) << batch_size;
+  }
+}
+
 TEST(AudioGapMeterTest, OutageSoonAfterTheFirstLongFramesCountsWhole) {
   for (const Duration interval : {10ms, 40ms, 60ms, 120ms}) {
     AudioGapMeter meter;

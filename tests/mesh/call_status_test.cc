@@ -202,6 +202,23 @@ TEST_P(OfflineOpeningTest, CallerThatHasLostAudioIsNotConnectedBeforeItIsDegrade
   EXPECT_EQ(caller.client->get_status_reason(), StatusReason::kSendLoss);
 }
 
+TEST_P(OfflineOpeningTest, NeitherAnOnlinePeerNorAMutedCallerIsConnectedBeforeItIsDegraded) {
+  MemoryMesh mesh{{{}, {}}};
+  mesh.run_for(2s);
+  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  mesh.run_for(2s);
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  caller.payload_sizes = {};
+  mesh.block_address(caller.address, GetParam() * 1ms);
+  for (int step = 0; step < 300; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_NE(caller.client->get_status(), CallStatus::kConnected) << step;
+    ASSERT_NE(peer.client->get_status(), CallStatus::kConnected) << step;
+  }
+  EXPECT_EQ(caller.client->get_status_reason(), StatusReason::kReceiveLoss);
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kSendLoss);
+}
+
 INSTANTIATE_TEST_SUITE_P(Outages, OfflineOpeningTest, testing::Values(1700, 4000, 4100, 4200, 12000));
 
 TEST(OfflineRestartTest, CallIsDegradedForAsLongAsAfterAnyOtherOutage) {

@@ -622,7 +622,7 @@ TEST_F(HangUpTest, IsExpectedToBeReportedIfAnotherProcessHasJustOpenedTheCall) {
                           "K730: a close just after another process has opened the call gives call_ended");
 }
 
-TEST(RecordedRouteTest, IsExpectedToIncludeARouteToAnEgressThatReceivesNothing) {
+TEST(RecordedRouteTest, OmitsARouteToAnEgressThatReceivesNothing) {
   MemoryMesh mesh{std::vector<RelayConfig>(4)};
   mesh.run_for(3s);
   MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2, 4}));
@@ -639,7 +639,7 @@ TEST(RecordedRouteTest, IsExpectedToIncludeARouteToAnEgressThatReceivesNothing) 
   const auto false_count =
       std::ranges::count_if(record->session.routes, [](const Route& route) { return route.back() == 2; });
   EXPECT_LT(false_count, std::ssize(record->session.routes));
-  report_expected_failure(false_count > 0, "K845: a record names a route that delivered nothing");
+  EXPECT_EQ(false_count, 0);
 }
 
 TEST(LocationStoreTest, WithdrawalOfAHangUpOutlastsTheSuccessorsLocation) {

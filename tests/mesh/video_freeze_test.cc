@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "mesh/memory_mesh.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -165,7 +164,7 @@ TEST_P(VideoStartTest, FreezeEndsWithALayerThatWasUnsubscribed) {
   EXPECT_NEAR(counts.video_freeze_ms, 3240, 45);
 }
 
-TEST(UnmarkedVideoTest, IsExpectedToGetNoRequestForALossInTheFirstSecond) {
+TEST(UnmarkedVideoTest, LossInTheFirstSecondCausesARequest) {
   MemoryMesh mesh{{{}, {}}};
   mesh.run_for(2s);
   const auto [sender, receiver] = mesh.add_call(5);
@@ -175,9 +174,7 @@ TEST(UnmarkedVideoTest, IsExpectedToGetNoRequestForALossInTheFirstSecond) {
   sender.payload_sizes[1] = payload.size();
   mesh.run_for(5s);
   ASSERT_GT(receiver.deliveries[1].size(), 240);
-  report_expected_failure(
-      std::ranges::count(sender.events, ClientEvent::Type::kKeyFrameRequested, &ClientEvent::type) == 0,
-      "K733: video whose key frames cannot be recognized gets no request for a first frame that is lost at once");
+  EXPECT_EQ(std::ranges::count(sender.events, ClientEvent::Type::kKeyFrameRequested, &ClientEvent::type), 1);
 }
 
 }  // namespace
