@@ -8,6 +8,6 @@
 
 Reporting a recovery at the replacement was rejected on paper, because the successor may be degraded.
 
-**Test.** `ReplacedInstanceStatusTest`.
+**Test.** `ReplacedInstanceStatusTest`, which failed without the fix.
 
 **Cost.** That event comes a round trip later, or 2 s if the peer is unreachable too.

@@ -45,9 +45,11 @@ TEST(ReplacedInstanceStatusTest, ReturnFromAnOutageDegradesNobody) {
   MemoryMesh mesh{std::vector<RelayConfig>(3)};
   const auto [caller, peer] = mesh.add_call(5);
   mesh.run_for(3s);
-  bool is_offline = true;
+  Instant return_time = kNever;
+  // The first instance reaches its own relay before the others.
   mesh.filter = [&, address = caller.address](const MemoryMesh::Datagram& datagram) {
-    return !is_offline || (datagram.source != address && datagram.destination != address);
+    const Duration delay = datagram.destination == mesh.get_address(1) || datagram.destination == address ? 0s : 3s;
+    return mesh.get_time() - delay >= return_time || (datagram.source != address && datagram.destination != address);
   };
   const MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {3}, {2}));
   // The successor does not reach the first instance's relay.
@@ -56,7 +58,7 @@ TEST(ReplacedInstanceStatusTest, ReturnFromAnOutageDegradesNobody) {
   };
   mesh.run_for(14s);
   for (const RelayId relay : {1, 2, 3}) mesh.get_relay(relay).build_load_report();
-  is_offline = false;
+  return_time = mesh.get_time();
   mesh.run_for(8s);
   ASSERT_EQ(caller.client->get_status_reason(), StatusReason::kReplaced);
   ASSERT_EQ(successor.client->get_status(), CallStatus::kConnected);
