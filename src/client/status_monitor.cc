@@ -40,8 +40,8 @@ bool StatusMonitor::awaits_peer_verdict(Instant now, const AccessView& access, c
   // Audio that a ringing caller sends through a working relay is no loss.
   // The first contact may show that the peer was in the call too, and has heard nothing.
   const bool has_late_contact = get_status() == CallStatus::kUnreachable && monitor_.has_contact_ended_outage(now);
-  const bool is_outage =
-      (has_late_contact && peer_.get_report().reception != Reception::kGood) || (is_unreachable && (peer_.has_received_from_peer() || access.notice == nullptr));
+  const bool is_outage = (has_late_contact && peer_.get_report().reception != Reception::kGood) ||
+                         (is_unreachable && (peer_.has_received_from_peer() || access.notice == nullptr));
   if (is_outage && now - access.audio_offer_time < kUnreachableTimeout) exposed_audio_time_ = now;
   if (status.first == CallStatus::kDegraded || peer_.get_report().closed) exposed_audio_time_ = kDistantPast;
   has_lacked_relay_ = get_status() == CallStatus::kUnreachable && (has_lacked_relay_ || access.notice == nullptr);
@@ -61,7 +61,8 @@ void StatusMonitor::update_reception(Instant now) {
   } else {
     reception_ = monitor_.is_audio_degraded(now) ? Reception::kDegraded : Reception::kGood;
   }
-  is_outage_unjudged_ = reception_ == Reception::kGood && get_status() == CallStatus::kUnreachable && monitor_.has_contact_ended_outage(now) && monitor_.has_undecided_losses(now);
+  is_outage_unjudged_ = reception_ == Reception::kGood && get_status() == CallStatus::kUnreachable &&
+                        monitor_.has_contact_ended_outage(now) && monitor_.has_undecided_losses(now);
   if (monitor_.is_path_too_slow(now)) slow_path_time_ = now;
   // The reason lasts as long as the losses that it caused degrade the call.
   is_receive_path_too_slow_ = now - slow_path_time_ <= (reception_ == Reception::kDegraded ? kLossLifetime : 0s) &&
