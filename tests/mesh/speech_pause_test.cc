@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "mesh/memory_mesh.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -39,7 +38,7 @@ TEST(SpeechPauseTest, RandomLossDoesNotLimitALinkBelowTheRateOfSpeech) {
     share_sum += share;
   }
   EXPECT_GE(share_sum / static_cast<double>(calls.size()), 0.993);
-  report_expected_failure(min_share < 0.98, "a flow with pauses has under 98% of its audio at 25% loss");
+  EXPECT_GE(min_share, 0.98);
 }
 
 }  // namespace

@@ -233,8 +233,10 @@ bool PathDialler::require_relay(const RelayRow& relay, LocalNetwork& network) {
        !network.dial_bucket.take_tokens(context_.now, demand_.expects_stalls ? 3 : 1, kMaxDialsPerSecond,
                                         2 * kMaxDialsPerSecond)))
     return false;
-  const bool tries_tls = context_.config.has_tls &&
-                         (needs_tls || (is_selected && demand_.needs_alternatives) || allows_tls(relay, network));
+  // TLS cannot avoid a queue that all of the network shares, and its trial would overflow a narrow one.
+  const bool may_be_throttled =
+      is_selected && demand_.needs_alternatives && !network.last_mile->has_narrow_queue(context_.now);
+  const bool tries_tls = context_.config.has_tls && (needs_tls || may_be_throttled || allows_tls(relay, network));
   for (const SocketAddress& address : relay.contact.addresses) {
     if (!is_reachable(address)) continue;
     require_carrier(relay, network, address, Transport::kUdp);

@@ -110,7 +110,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   const AccessRateController& controller = get_controller();
   const Duration interval = demand_meter_.update_demand(now, is_standby() ? DataRate() : video_demand_,
                                                         controller.get_random_loss_fraction());
-  if (interval > 0us) repair_.finish_rate_interval(interval, summary.send_rate);
+  if (interval > 0us) repair_.finish_rate_interval(interval, summary);
   base_round_trip_time_.add_sample(now, summary.round_trip.get_minimum(), kBaseRoundTripWindow);
   last_mile_->last_receive_time_ = std::max(last_mile_->last_receive_time_, summary.last_receive_time);
   if (stream_.track_video_start(summary, has_offered_video_)) get_controller().discard_pending_feedback(now);
@@ -130,6 +130,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
                            .added_round_trip_time = summary.round_trip.get_minimum() - get_base_round_trip_time(),
                            .standing_delay = controller.has_cross_traffic() ? 0us : history_.get_standing_delay(),
                            .random_loss_fraction = controller.get_random_loss_fraction(),
+                           .has_unqueued_loss = history_.has_unqueued_loss(),
                            .is_standby = is_standby(),
                            .is_rate_bounded = controller.bounds_rate(),
                            .is_policed = controller.is_policed(now),

@@ -15,7 +15,7 @@ constexpr Duration kRecentRateMemory = 2s;
 // The interval of audio packets, for which the bottleneck may idle.
 constexpr Duration kMaxIdleTime = 20ms;
 
-// Audio alone gives a few datagrams per sample, whose own transmission and jitter can be all of such a delay.
+// Lossy audio alone gives a few datagrams per sample, whose own transmission and jitter can be all of such a delay.
 constexpr Duration kMaxAveragedDelay = 60ms;
 constexpr Duration kCapacityAveragingTime = 500ms;
 
@@ -79,8 +79,8 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
 
 DataRate AccessRateController::filter_capacity(const AccessMeasurement& measurement, DataRate sample) const {
   const Duration delay = measurement.history.get_standing_delay();
-  if (is_limited_ && !measurement.demand.has_video() && delay < kMaxAveragedDelay &&
-      std::max(sample, capacity_) < std::min(sample, capacity_) * kMinFallRatio)
+  if (is_limited_ && !measurement.demand.has_video() && measurement.history.has_unqueued_loss() &&
+      delay < kMaxAveragedDelay && std::max(sample, capacity_) < std::min(sample, capacity_) * kMinFallRatio)
     return capacity_ + (sample - capacity_) * measurement.get_step(kCapacityAveragingTime);
   // Behind so short a queue the bottleneck may have idled, so a slightly higher rate that has just passed stands.
   return recent_rate_ < sample * kAudioHeadroom && delay < kMaxIdleTime ? std::max(sample, recent_rate_) : sample;

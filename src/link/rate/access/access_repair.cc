@@ -49,10 +49,9 @@ constexpr double kDatagramHeaderBytes = 55;
 // The transmission time of an audio datagram on two minimal links, which a retransmission needs beyond its round.
 constexpr Duration kMinimalRetransmissionMargin = 25ms;
 
-// A narrow link without video repairs by parity alone from this loss on, if it has room for the second ratio, and
-// while a message has fewer than this many rounds left.
-constexpr double kMinNarrowParityLoss = 0.005;
-constexpr double kMinAffordableParityRatio = 0.125;
+// A narrow link without video repairs by parity alone up to this loss, beyond which its own overflow is the likelier
+// cause, and while a message has fewer than this many rounds left.
+constexpr double kMaxNarrowParityLoss = 0.2;
 constexpr double kMaxParityRoundCount = 1.5;
 // The estimate of the loss lags by seconds on such a link. The minimum keeps every packet in the code, since one
 // pause of the parity would leave all losses of its window unrecovered.
@@ -64,19 +63,26 @@ constexpr Duration kMinParityWindow = 60ms;
 constexpr Duration kParityDatagramTime = 20ms;
 // A relay forwards only the header of a late packet.
 constexpr size_t kMaxHeaderOnlySize = 40;
+constexpr Duration kBaseRateAveragingTime = 600ms;
 
 // Larger datagrams would overflow the bucket of a policer.
-bool has_room_for_parity_only(const AccessDemand& demand, const AccessRepair::Conditions& conditions) {
+bool has_room_for_parity_only(const AccessDemand& demand, DataRate base_rate,
+                              const AccessRepair::Conditions& conditions) {
   return conditions.last_mile.is_narrow() && demand.carried_video_rate == DataRate() && !conditions.is_policed &&
          conditions.last_mile.get_capacity().value_or(DataRate()) * kRedundancyUtilization >
-             demand.essential_rate + demand.audio_rate * kMinAffordableParityRatio;
+             std::max(demand.essential_rate, base_rate) + demand.audio_rate * kMinParityRatio;
 }
 
 }  // namespace
 
-void AccessRepair::finish_rate_interval(Duration elapsed, DataRate send_rate) {
-  repair_.finish_rate_interval(elapsed, send_rate);
-  if (send_rate < kMinMediaRate) return;
+void AccessRepair::finish_rate_interval(Duration elapsed, const LinkSummary& summary) {
+  repair_.finish_rate_interval(elapsed, summary.send_rate);
+  const LinkCounters& counters = summary.counters;
+  const uint64_t base_bytes = counters.sent_bytes - counters.redundant_bytes - counters.padding_bytes;
+  const DataRate base_rate =
+      DataRate::from_bytes(static_cast<double>(base_bytes - std::exchange(base_bytes_, base_bytes)), elapsed);
+  base_rate_ += (base_rate - base_rate_) * std::min(to_seconds(elapsed) / to_seconds(kBaseRateAveragingTime), 1.0);
+  if (summary.send_rate < kMinMediaRate) return;
   media_duration_ = std::min(media_duration_, kLossMemory) + elapsed;
   mean_loss_fraction_ = std::lerp(mean_loss_fraction_, std::min(path_loss_fraction_, kMaxRememberedLoss),
                                   to_seconds(elapsed) / to_seconds(media_duration_));
@@ -86,8 +92,8 @@ void AccessRepair::finish_rate_interval(Duration elapsed, DataRate send_rate) {
 void AccessRepair::update_decision(const LinkSummary& summary, const AccessDemand& demand, const Conditions& conditions,
                                    LinkDecision& decision) {
   const bool may_be_outage = summary.timeout_count <= kMaxOutageRepeatCount;
-  prefers_parity_ =
-      has_room_for_parity_only(demand, conditions) && summary.loss.get_recent_loss_fraction() >= kMinNarrowParityLoss;
+  prefers_parity_ = has_room_for_parity_only(demand, base_rate_, conditions) && conditions.has_unqueued_loss &&
+                    summary.loss.get_loss_fraction() < kMaxNarrowParityLoss;
   // The few datagrams of audio alone leave a silence like that of an outage when two in a row are lost.
   const bool expects_silence = repair_.expects_outages() || prefers_parity_;
   is_feedback_overdue_ = !conditions.is_standby &&
@@ -124,7 +130,8 @@ void AccessRepair::refill_credit(Instant now, const AccessDemand& demand, const 
   const LastMile& last_mile = conditions.last_mile;
   const DataRate total_rate = (last_mile.get_spare_rate() + demand.essential_rate) *
                               (rate.capacity ? kRedundancyUtilization : kUnprovenRateGain);
-  const DataRate spare_rate = std::max(total_rate - demand.essential_rate, DataRate());
+  const DataRate spare_rate = std::max(
+      total_rate - (prefers_parity_ ? std::max(demand.essential_rate, base_rate_) : demand.essential_rate), DataRate());
   const DataRate video_rate = rate.capacity ? demand.carried_video_rate : DataRate();
   credit_rate_ = std::max(spare_rate - video_rate, std::min(spare_rate, demand.audio_rate * kReservedRedundancyRatio));
   if (!rate.capacity && demand.carried_video_rate == DataRate() && conditions.standing_delay > kMinUnexplainedDelay)

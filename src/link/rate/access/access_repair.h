@@ -17,6 +17,8 @@ class AccessRepair {
     // Zero if other traffic is known to cause it.
     Duration standing_delay{};
     double random_loss_fraction = 0;
+    // See DeliveryHistory::has_unqueued_loss.
+    bool has_unqueued_loss = false;
     bool is_standby = false;
     // See AccessRateController::bounds_rate.
     bool is_rate_bounded = false;
@@ -28,7 +30,7 @@ class AccessRepair {
 
   AccessRepair(const LinkConfig& config, Instant now) : repair_(config), tuning_(config.tuning), update_time_(now) {}
 
-  void finish_rate_interval(Duration elapsed, DataRate send_rate);
+  void finish_rate_interval(Duration elapsed, const LinkSummary& summary);
   // See RepairConditions::is_relay_busy.
   void set_relay_busy(bool is_busy) { is_relay_busy_ = is_busy; }
   // Call once decision.rate is set.
@@ -56,6 +58,9 @@ class AccessRepair {
   double path_loss_fraction_ = 0;
   double mean_loss_fraction_ = 0;
   Duration media_duration_{};
+  // What the link has sent apart from redundancy and padding. Short frames have more headers than AccessDemand assumes.
+  uint64_t base_bytes_ = 0;
+  DataRate base_rate_;
   double credit_bytes_ = 0;
   Duration added_round_trip_time_{};
   bool is_feedback_overdue_ = false;

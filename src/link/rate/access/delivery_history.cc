@@ -27,6 +27,11 @@ constexpr uint64_t kMinSustainedCount = 5;
 // The resolution of arrival times.
 constexpr Duration kMinTimingError = 300us;
 
+// Ten and two seconds of audio. The loss is more than that of one datagram.
+constexpr int kPeakDelaySampleCount = 500;
+constexpr double kUnqueuedLossSampleCount = 100;
+constexpr double kMinUnqueuedLoss = 0.015;
+
 // Audio alone makes no burst.
 constexpr double kMinBurstBytes = 600;
 // A radio link delivers about 1,500 bytes at once, so fewer than twice that show no rate.
@@ -56,6 +61,7 @@ void DeliveryHistory::add_deliveries(std::span<const DatagramDelivery> deliverie
   if (deliveries.empty()) return;
   for (const DatagramDelivery& delivery : deliveries) {
     base_delay_.add_sample(delivery.send_time, delivery.get_delay(), kMinimumWindow);
+    if (!empty()) update_unqueued_loss(delivery);
     if (delivery.send_time != burst_start_.send_time) {
       if (!empty()) finish_burst();
       burst_start_ = delivery;
@@ -69,6 +75,20 @@ void DeliveryHistory::add_deliveries(std::span<const DatagramDelivery> deliverie
   }
   update_standing_delay();
 }
+
+void DeliveryHistory::update_unqueued_loss(const DatagramDelivery& delivery) {
+  const DatagramDelivery& previous = get_newest();
+  const Duration delay = std::max(get_queue_delay(previous), get_queue_delay(delivery));
+  peak_queue_delay_ = std::max(delay, peak_queue_delay_ - peak_queue_delay_ / kPeakDelaySampleCount);
+  if (delay > peak_queue_delay_ / 2) return;
+  const bool follows_loss =
+      delivery.delivered_bytes - previous.delivered_bytes < delivery.sent_bytes - previous.sent_bytes;
+  unqueued_loss_fraction_ += ((follows_loss ? 1 : 0) - unqueued_loss_fraction_) / kUnqueuedLossSampleCount;
+  // Zero avoids subnormal arithmetic on a clean link.
+  if (unqueued_loss_fraction_ < 1e-6) unqueued_loss_fraction_ = 0;
+}
+
+bool DeliveryHistory::has_unqueued_loss() const { return unqueued_loss_fraction_ >= kMinUnqueuedLoss; }
 
 void DeliveryHistory::record_external_bytes(Instant now, size_t size) {
   if (size == 0) return;

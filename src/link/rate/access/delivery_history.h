@@ -45,6 +45,9 @@ class DeliveryHistory {
   // The least queue delay of the recent arrivals. Jitter, batching and stalls do not raise it, since some datagram of
   // each batch has not waited.
   Duration get_standing_delay() const { return standing_delay_; }
+  // Whether datagrams have recently been lost beside so short a queue that it did not overflow. Unlike the random loss
+  // that OverloadLimiter learns, it follows a thin link within a second or two.
+  bool has_unqueued_loss() const;
   // About a quarter of the range of the random delay.
   Duration get_jitter() const { return jitter_; }
   // The rate at which datagrams that were sent together last arrived. Other traffic cannot come between those.
@@ -62,6 +65,7 @@ class DeliveryHistory {
   void fit_own_share(uint64_t first_index, QueuedSpan& span) const;
   DataRate compute_sustained_rate(uint64_t last_index, double random_loss_fraction) const;
   DataRate compute_lossless_rate(uint64_t first_index) const;
+  void update_unqueued_loss(const DatagramDelivery& delivery);
   void update_jitter(const DatagramDelivery& delivery);
   void finish_burst();
   void update_standing_delay();
@@ -75,6 +79,10 @@ class DeliveryHistory {
   uint16_t standing_size_ = 0;
   bool detects_fades_ = false;
   size_t new_delivery_count_ = 0;
+
+  double unqueued_loss_fraction_ = 0;
+  // Decays with each delivery.
+  Duration peak_queue_delay_{};
 
   Duration jitter_{};
   RecentMinimum min_jitter_;
