@@ -1,5 +1,7 @@
 # Expected failures of trunks, herds and audio overload
 
+This is the state of release 0.3.0. [K103](bugs/K103-deep-trunk-queue.md), [K107](bugs/K107-short-cuts.md), [K108](bugs/K108-audio-overload.md) and [K865](bugs/K865-short-cut-of-a-narrow-link.md) have later budgets and fixes.
+
 **No budget proves that any of these scenarios must fail.** They are open defects. The seed counts are simulated, with `search-faults --scenario` on 0692f96f, except where a row has 12 or more seeds of a short cut, which are from the comparison below.
 The budgets are computed for a deadline of 400 ms. A flow's audio takes about 65 kbit/s on a thin trunk, and 40 on a busy one.
 

@@ -74,7 +74,10 @@ Now waiting video causes no flush, and behind a growing queue a thin lane fills 
 On seeds 101 to 112, the mean fell from 1,399 to 893 ms, and the seeds over 1 s from 10 to 2. `deep_trunk_queue` has one busy lane, and gained 65 ms. `DeepTrunkQueueTest` has stricter bounds, which the figures before the fix miss.
 The cost is up to 45 ms more delay in the healthy direction of a one-way fall, while the queue grows.
 
+Those batches also began on a path that gains 80 ms of delay, jitter and loss, where bad windows rose from 5 to 9% (12 seeds). They now need a lag of 300 ms, which gives 2.5% there, and costs the original case 20 ms.
+
 **No protocol can keep 98% here.** The queue of `known_breaches.py deep_trunk_queue` fills in 33 ms, a fifth of a round trip. It must fall by 240 ms before audio is in time again, even if nothing more is sent. That is 12 packets, and a window may miss 5.
+On real processes, that case had a gap of 1.3 s in one run.
 
 ## Report of its tester
 

@@ -33,3 +33,16 @@ More redundancy overflows the queue by as much as it repairs.
 ## Tests
 
 That scenario is expected to fail, and `media/known_breaches.py short_queue` shows it on real processes.
+
+## Further attempts
+
+A scenario like that case, on six seeds, misses 3.1% of the audio in its first 1.7 s and 0.15% later. Its 20 calls use about 20 lanes, each of which learns the loss from its own few datagrams.
+
+| Attempt | Bad windows, % |
+|---|---|
+| Unchanged | 8.8 |
+| During the first backoff, repair assumes 18% of loss | 11.3 |
+| During it, unacknowledged audio is repeated just before it expires; 25 ms earlier | 10.0; 10.0 |
+| Both | 8.8 |
+
+With the small datagrams of such thin lanes, audio and its redundancy already fill the link during the backoff.

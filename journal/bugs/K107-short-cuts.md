@@ -62,6 +62,7 @@ None closes the gap, and links with spare capacity are the usual case, so the re
 
 [K865](K865-short-cut-of-a-narrow-link.md) removed the gaps behind a policer, and most bad windows of `short_cuts`. The rest is forced. With two access links of 20 ms and no precise clock, a packet older than 353 ms cannot be
 proven to be in time. That leaves 270 ms at the trunk, so a cut of 300 ms costs a flow 1.5 packets, and three cuts in one window 3 to 6, of which 5 are allowed. With `max_access_asymmetry_ms = 10`, three seeds had no bad window before that fix too.
+On real processes a cut costs 2.3 packets, and the original case still fails.
 
 ## Report of its tester
 

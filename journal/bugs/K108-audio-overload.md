@@ -47,3 +47,32 @@ which the unpaced trunks sent over 30 Mbit/s into 5. Keeping the policer's capac
 
 A later trace by source shows that the callers' own links then carry 15 to 30 Mbit/s, with 600 moves. A second test of severe loss (K206) and a refusal of bypasses
 each left both seeds at 40% or less.
+
+## The oldest calls go first
+
+Traces of generated overloads (`bench/stress/audio_overload.py`) showed three causes beside [K895](K895-closed-session-reports.md). All figures are simulated.
+
+1. While a lane held the excess, its backlog delayed the old calls like the young, and their retransmissions waited in it. Now the controller names the priority from which audio waits behind the other.
+   Audio-only lanes also hold the excess during the first backoff behind a standing queue.
+2. Overflow at an overestimated capacity looks like random loss, and the admitted audio kept that overflow going. Shed audio now leaves the loss's share unused, up to 12%.
+3. The controller counts the headers of full datagrams, but lanes with two or three calls sent a datagram per packet. Where audio fills the link, they now batch for up to 22 ms.
+
+| 19 generated scenarios of 20 to 62 calls with a fall or churn, on two new seeds each | Old calls: bad windows, % | Their missed audio, % | All audio on time, % |
+|---|---|---|---|
+| Before | 33.4 | 2.70 | 88.7 |
+| K895 | 34.6 | 2.75 | 88.6 |
+| And the first change | 34.0 | 2.80 | 88.6 |
+| And the second | 31.3 | 2.10 | 88.3 |
+| **And the third** | 27.1 | 1.74 | 88.6 |
+| Not kept: the first, with an early verdict when the loss rises with the rate | 31.9 | 2.33 | 89.0 |
+| Not kept: the first two, and a probe ends at a model-free test of its loss | 29.3 | 2.16 | 88.2 |
+
+The first change shows behind a queue of 80 ms: with 50 calls on 2.7 Mbit/s, the old calls' bad windows fell from 11 to 0% on five seeds, and from 6.3 to 1.3% on five others.
+The three changes together gain more than K861 had cost on this benchmark.
+
+Other failed attempts: copies of the old calls' retransmissions during the test; holding the excess behind a policer, which removes the evidence for shedding, so the overload returns every half second;
+subtracting the measured overhead, which the onset inflates for 2 s; and shedding again without evidence for 1 s.
+
+**What remains.** The original case had 1 of 40 flows with a bad window, of 97.6%, in one run on real processes. Behind a policer or a queue of 20 ms, the test for random loss sends three times the audio for 0.3 s, and the old calls lose up to a window. With 30 ms of jitter, the model can still overestimate the capacity by a third.
+
+**Test.** `CongestionRegression.OldestCallsPrecedeTheExcessAudioBehindAQueue`. **Cost.** Up to 12 ms more delay on a link that audio fills, and up to 12% fewer calls on one that is also lossy.

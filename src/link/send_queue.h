@@ -65,6 +65,14 @@ class SendQueue {
     occupied_queues_ |= 1 << queue_index;
   }
 
+  // Queues an original or a retransmission.
+  void push_transmission(TrafficClass traffic_class, Priority priority, TransmissionKind kind, ChunkReference chunk) {
+    const bool is_deferred = traffic_class == TrafficClass::kAudio && priority >= deferred_audio_limit_;
+    push_chunk(get_queue_index(traffic_class, is_deferred ? kEstablishedAudioLimit : priority, kind), chunk);
+  }
+  // See RateDecision::deferred_audio_limit. Queued chunks keep their order.
+  void set_deferred_audio_limit(Priority limit) { deferred_audio_limit_ = limit; }
+
   // These three require an occupied queue. The reference is valid until the next push on any link of the store.
   ChunkReference& get_front(size_t queue_index) const {
     return store_.get_node(store_.get_node(lists_[queue_index].tail_index).next_index).chunk;
@@ -144,6 +152,7 @@ class SendQueue {
   QueueMask occupied_queues_ = 0;
   uint32_t queued_bytes_ = 0;
   uint32_t chunk_count_ = 0;
+  Priority deferred_audio_limit_ = kEstablishedAudioLimit;
   std::array<List, kQueueCount> lists_;
 };
 

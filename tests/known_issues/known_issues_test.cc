@@ -76,7 +76,6 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         std::tuple("tests/independent/reproductions/black_hole_slow_neighbour.toml", 30, 170),
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
-        std::tuple("tests/independent/reproductions/trunk_beside_tcp.toml", 7, 5),
         std::tuple(
             "tests/simulated_system/failover_scenarios/move_from_a_lossy_path_to_a_narrow_one_loses_no_audio.toml", 19,
             150)),

@@ -68,6 +68,29 @@ windows = [{ name = "settled", from_s = 4, until_s = 6 }]
   EXPECT_GE(simulate_mean(text, "/windows/settled/video1/on_time_percent", 6), 90);
 }
 
+// K108. In the order of their arrival, the old calls' packets wait behind the excess, and 0.8% are missed.
+TEST(CongestionRegression, OldestCallsPrecedeTheExcessAudioBehindAQueue) {
+  const std::string text = R"(duration_s = 12.6
+regions = [{ name = "a", relays = 3 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 25 }]
+calls = [{ name = "old", count = 20, from = "a", to = "b", video_kbit_s = [], access = { delay_ms = 5 } },
+         { name = "young", count = 30, from = "a", to = "b", start_s = 3, access = { delay_ms = 5 } }]
+events = [{ at_s = 7, action = "set_link", between = ["a", "b"], capacity_mbit_s = 2.7, queue_ms = 80 }]
+)";
+  EXPECT_GE(simulate_mean(text, "/groups/old/audio/on_time_percent", 6), 99.5);
+}
+
+// K868. Copies in place of parity would fill the queue, and 1% would be missed.
+TEST(CongestionRegression, StartOfTcpCostsATrunkLittleAudio) {
+  const std::string text = std::string(kRegions) + R"(duration_s = 5
+links = [{ between = ["a", "b"], delay_ms = 25 }]
+calls = [{ name = "voice", count = 160, from = "a", to = "b" },
+         { name = "video", count = 40, from = "a", to = "b", video_kbit_s = [150, 250, 400] }]
+events = [{ at_s = 0, action = "set_link", between = ["a", "b"], capacity_mbit_s = 60, queue_ms = 200, competing_flows = 4 }]
+)";
+  EXPECT_GE(simulate_mean(text, "/audio/on_time_percent", 4), 99.45);
+}
+
 TEST(CongestionRegression, SingleCallKeepsVideo0OnAThinLossyTrunk) {
   const std::string text = std::string(kRegions) + R"(duration_s = 25
 links = [{ between = ["a", "b"], delay_ms = 40 }]

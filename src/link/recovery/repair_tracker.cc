@@ -56,8 +56,7 @@ void RepairTracker::record_lost_chunk(Instant now, ChunkReference& chunk) {
   }
   ++fragment->pending_count;
   fragment->is_repeated = false;
-  queue_.push_chunk(get_queue_index(message->traffic_class, message->priority, TransmissionKind::kRetransmission),
-                    chunk);
+  queue_.push_transmission(message->traffic_class, message->priority, TransmissionKind::kRetransmission, chunk);
 }
 
 void RepairTracker::repeat_urgent_chunk(Instant now, ChunkReference& chunk, bool is_outage) {

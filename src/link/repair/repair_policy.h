@@ -27,6 +27,8 @@ struct RepairConditions {
   bool is_audio_constrained = false;
   // If positive, the link is a trunk behind a bottleneck, where parity for this loss may replace audio's copies.
   double audio_parity_loss_fraction = 0;
+  // That parity starts before its efficiency is measured, since copies would cause the overflow themselves.
+  bool expects_overflow = false;
   // The parity or copies that the link has room for, per byte of audio.
   double max_audio_redundancy = kUnlimitedBytes;
   // False behind a trunk's bottleneck, where the copies of probes and updates would displace audio.

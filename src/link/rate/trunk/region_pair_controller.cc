@@ -17,6 +17,13 @@ constexpr double kAudioRestoreUtilization = 0.9;
 // One rank can hold many calls. It is restored without that margin if the audio and its overhead would otherwise take
 // less than this.
 constexpr double kMinAudioUtilization = 0.75;
+// Until excess audio is shed, the oldest calls up to this share go first. The rest is for their retransmissions.
+constexpr double kUndeferredAudioUtilization = 0.8;
+// The few callers of a narrower link bypass it, and one that it kept whole would try to return.
+constexpr DataRate kMinDeferringRate = DataRate::from_kbit_s(500);
+// A path's loss may be overflow at an overestimated capacity, which only a lower rate reveals. So shed audio leaves
+// that share of the capacity unused, up to this.
+constexpr double kMaxLossMargin = 0.12;
 // The utilizations of audio fall by what drains a queue in this time.
 constexpr Duration kDrainTime = 650ms;
 constexpr double kMaxDrainShare = 0.15;
@@ -76,7 +83,8 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
       audio_rate + load.offered.get_rate_below(kNoPriorityLimit) - load.offered.get_rate_below(kAllAudioLimit);
   const DataRate media_cost = media_rate * get_repair_cost_factor(estimator_.get_path_loss()) + load.overhead;
   // An idle lane that takes over audio first reports what it sent long before.
-  const SampleRange recent{now - kMinOutageDuration, now - kMinOutageDuration - load.round_trip_time};
+  const Instant start_time = now - kMinOutageDuration;
+  const SampleRange recent{start_time, start_time - load.round_trip_time - load.max_round_trip_rise};
   if (!load.overdue_relays.empty() && allocation_.ack_delay <= AckDelayState::kOverdue &&
       pool_.sum_delivery(recent).datagram_count == 0)
     outage_time_ = now;
@@ -102,6 +110,11 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
   const bool is_audio_share_low = audio_rate < deliverable_rate * kMaxRedundantAudioShare;
 
   allocation_.allows_redundancy = queue_delay < kStandingQueueDelay || is_audio_share_low;
+
+  if (get_admitted_audio_rate(load) > deliverable_rate * kAudioShedUtilization && !estimator_.is_competing() &&
+      deliverable_rate > kMinDeferringRate) {
+    allocation_.deferred_audio_limit = load.offered.find_limit(deliverable_rate * kUndeferredAudioUtilization);
+  }
 
   // Until a bottleneck is confirmed, the delay may be that of a longer path, which callers should leave.
   allocation_.load = {deliverable_rate, audio_rate, media_rate + load.overhead,
@@ -170,10 +183,11 @@ Priority RegionPairController::choose_priority_limit(Instant now, const PoolLoad
   const double media_share = 1 / get_repair_cost_factor(estimator_.get_path_loss());
   const double drain_share =
       std::min(to_seconds(estimator_.get_queue_delay()) / to_seconds(kDrainTime), kMaxDrainShare);
+  const double audio_share = media_share * (1 - std::min(estimator_.get_path_loss(), kMaxLossMargin));
   // Overhead is mostly the redundancy of audio, which precedes video and yields to other audio.
   const auto find_limit = [&](double video_utilization, double audio_utilization) {
     return std::max(load.offered.find_limit((capacity * video_utilization - load.overhead) * media_share),
-                    std::min(load.offered.find_limit(capacity * ((audio_utilization - drain_share) * media_share)),
+                    std::min(load.offered.find_limit(capacity * ((audio_utilization - drain_share) * audio_share)),
                              kOriginalAudioLimit));
   };
   const Priority max_limit = estimator_.is_competing() ? make_priority(Layer::kVideo1, 0) : kNoPriorityLimit;

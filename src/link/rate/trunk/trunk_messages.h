@@ -112,17 +112,20 @@ struct TrunkAllocation {
   bool requests_reports = false;
   AckDelayState ack_delay = AckDelayState::kNone;
   BottleneckLoad load;
+  // While the admitted audio exceeds the bottleneck, that from this priority on waits behind the audio of older calls.
+  Priority deferred_audio_limit = kNoPriorityLimit;
 
   bool operator==(const TrunkAllocation&) const = default;
   auto tie_fields() {
     return std::tuple(field<1>(send_rate), field<2>(total_demand), field<3>(capacity), field<4>(priority_limit),
                       field<5>(path_loss_percent), field<6>(is_probing), field<7>(is_policed),
                       field<8>(expects_overflow), field<9>(allows_redundancy), field<10>(requests_reports),
-                      field<11>(ack_delay), field<12>(load));
+                      field<11>(ack_delay), field<12>(load), field<13>(deferred_audio_limit));
   }
 
   bool is_paced() const { return send_rate > DataRate(); }
   bool has_capacity() const { return capacity > DataRate(); }
+  bool defers_audio() const { return deferred_audio_limit < kNoPriorityLimit; }
   double get_path_loss() const { return path_loss_percent / 100.0; }
 };
 

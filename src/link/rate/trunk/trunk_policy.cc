@@ -27,6 +27,8 @@ constexpr Duration kMaxOutageLag = 200ms;
 // A stalled lane sends little but its audio, in full datagrams, so that a queue drains before it can be measured.
 constexpr Duration kStalledBatchDelay = 15ms;
 constexpr Duration kMaxStalledBatchDelay = 60ms;
+// A smaller lag may be a longer path with jitter, which long batches would make look like a bottleneck.
+constexpr Duration kMinLongBatchLag = 300ms;
 constexpr Duration kSlowProbeInterval = 100ms;
 constexpr Duration kStalledControlInterval = 250ms;
 // One late acknowledgement may precede a cut by chance. A queue is seen to grow within this time.
@@ -59,6 +61,10 @@ constexpr double kMaxAudioHeadroom = 4;
 constexpr double kAudioBurstGain = 1.3;
 constexpr double kDrainingAudioHeadroom = 1.5;
 constexpr double kShedAudioHeadroom = 1.05;
+// The audio of the oldest calls and its retransmissions, while that of the others waits.
+constexpr double kUndeferredAudioHeadroom = 1.15;
+// Audio waits for an unconfirmed bottleneck only from this multiple of what arrives.
+constexpr double kMinUnconfirmedAudioShare = 1.09;
 // Audio that nearly fills a known capacity sends its backlog at little more than that capacity.
 constexpr double kMinFittingAudioHeadroom = 1.2;
 constexpr DataRate kMinLaneRate = DataRate::from_kbit_s(150);
@@ -80,6 +86,8 @@ constexpr int kMinDatagramSize = 450;
 constexpr double kMinBatchedAudioShare = 0.3;
 constexpr Duration kLimitedBatchDelay = 10ms;
 constexpr Duration kPolicedBatchDelay = 3ms;
+// Where audio fills a bottleneck, a lane with one flow sends a datagram per packet, and none in between.
+constexpr Duration kMaxFilledBatchDelay = 22ms;
 // The last datagram of a batch is half empty. A long trunk sends fewer batches, which adds about 1% to its delay.
 constexpr Duration kRoundTripPerBatchDelay = 70ms;
 constexpr int kMaxBatchDelayFactor = 3;
@@ -117,6 +125,10 @@ constexpr Duration kSurgeDuration = 400ms;
 constexpr Duration kRateInterval = 250ms;
 // From this rate on, datagrams of unequal sizes would cost a quarter of a core in kernel messages.
 constexpr DataRate kMinForcedSplittingRate = DataRate::from_mbit_s(350);
+
+Duration get_ack_lag(const LinkSummary& summary) {
+  return summary.now - summary.oldest_unacknowledged_time - summary.round_trip.get_minimum();
+}
 
 // A lane may be taking over the audio of a failed one, with an unknown capacity, so the running interval counts too.
 bool is_audio_share_low(const LinkSummary& summary) {
@@ -192,12 +204,12 @@ void TrunkPolicy::update_decision(const LinkSummary& summary, LinkDecision& deci
 
 void TrunkPolicy::track_acknowledgements(const LinkSummary& summary) {
   const Instant now = summary.now;
-  const Duration lag = now - summary.oldest_unacknowledged_time - summary.round_trip.get_minimum();
+  const Duration lag = get_ack_lag(summary);
   const Duration allowance = 4 * reporter_.get_sampler().get_jitter() +
                              from_seconds(to_seconds(kOverdueLagPerLoss) * summary.loss.get_recent_loss_fraction());
   const bool is_overdue = lag > (allocation_.is_paced() ? kPacedOverdueLag : kOverdueLag) + allowance;
   if (const std::optional<TrunkReport> report = reporter_.take_due_report(summary, allocation_, is_overdue)) {
-    handle_report_(now, *report);
+    if (handle_report_) handle_report_(now, *report);
   }
   const bool loses_acks = repair_.expects_outages() ||
                           (summary.loss.get_recent_loss_fraction() > kMaxUnverifiedLoss && !allocation_.has_capacity());
@@ -249,7 +261,7 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
         reporter_.get_demand(summary.backlog_bytes) * (1 + kResumeGainPerLoss * allocation_.get_path_loss());
   }
   if (exceeds_audio_share(kMinConstrainedAudioShare)) decision.min_probe_interval = kSlowProbeInterval;
-  if (is_stalled_) decide_stall(decision);
+  if (is_stalled_) decide_stall(summary, decision);
 
   if (is_recovering_ && decision.rate == DataRate())
     decision.rate = std::max(reporter_.get_demand(0) * kRecoveryGain, kMinRecoveryRate);
@@ -263,17 +275,24 @@ void TrunkPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision
       is_recovering_ || holds_excess_audio() || decision.priority_limit < kOriginalAudioLimit;
 }
 
-// On a thin lane, the headers of one datagram per audio packet would halve the rate at which a queue drains.
-Duration TrunkPolicy::choose_stalled_batch_delay() const {
-  if (allocation_.ack_delay != AckDelayState::kGrowing) return kStalledBatchDelay;
-  const Duration fill_time = std::max(reporter_.get_audio_rate(), kMinLaneRate).get_time_for(PathMtu::kMaxPacketSize);
-  return std::clamp(fill_time, kStalledBatchDelay, kMaxStalledBatchDelay);
+// The time in which the lane's audio fills a datagram of up to max_size bytes.
+Duration TrunkPolicy::get_audio_fill_time(size_t max_size) const {
+  const DataRate rate = std::max(reporter_.get_audio_rate(), DataRate::from_kbit_s(10));
+  return rate.get_time_for(static_cast<double>(std::min<size_t>(max_size, PathMtu::kMaxPacketSize)));
 }
 
-void TrunkPolicy::decide_stall(RateDecision& decision) const {
+// On a thin lane, the headers of one datagram per audio packet would halve the rate at which a queue drains.
+Duration TrunkPolicy::choose_stalled_batch_delay(const LinkSummary& summary) const {
+  if (allocation_.ack_delay != AckDelayState::kGrowing || get_ack_lag(summary) < kMinLongBatchLag)
+    return kStalledBatchDelay;
+  return std::clamp(get_audio_fill_time(SIZE_MAX), kStalledBatchDelay, kMaxStalledBatchDelay);
+}
+
+void TrunkPolicy::decide_stall(const LinkSummary& summary, RateDecision& decision) const {
   decision.max_unacknowledged_time = -1us;
   // A policer or a full queue drops the tail of each batch.
-  if (!allocation_.is_policed && !allocation_.expects_overflow) decision.batch_delay = choose_stalled_batch_delay();
+  if (!allocation_.is_policed && !allocation_.expects_overflow)
+    decision.batch_delay = choose_stalled_batch_delay(summary);
   decision.control_waits_for_audio = true;
   // The end of a cut is known only from the answer to a probe.
   if (allocation_.ack_delay == AckDelayState::kOverdue) return;
@@ -287,13 +306,17 @@ void TrunkPolicy::decide_stall(RateDecision& decision) const {
 // Any excess would only overflow the queue, which drops the audio of all calls alike. In the lane it can wait until the
 // newest calls are shed.
 bool TrunkPolicy::holds_excess_audio() const {
-  return allocation_.has_capacity() && !allocation_.expects_overflow &&
-         allocation_.load.queue_delay > kMinSaturatedDelay && allocation_.priority_limit >= kOriginalAudioLimit &&
-         allocation_.load.audio_rate > allocation_.capacity;
+  if (allocation_.expects_overflow || allocation_.priority_limit < kOriginalAudioLimit) return false;
+  if (allocation_.has_capacity())
+    return allocation_.load.queue_delay > kMinSaturatedDelay && allocation_.load.audio_rate > allocation_.capacity;
+  // Before that, only a standing queue forbids redundancy. Beside much video, the estimate is too inexact.
+  return allocation_.defers_audio() && !allocation_.allows_redundancy &&
+         exceeds_audio_share(kMinUnconfirmedAudioShare) &&
+         allocation_.load.audio_rate * 2 > allocation_.load.media_rate;
 }
 
 double TrunkPolicy::get_audio_headroom() const {
-  if (holds_excess_audio()) return allocation_.capacity / allocation_.load.audio_rate;
+  if (holds_excess_audio()) return allocation_.load.capacity / allocation_.load.audio_rate;
   if (allocation_.priority_limit < kOriginalAudioLimit || (!allocation_.allows_redundancy && exceeds_audio_share(1)))
     return kShedAudioHeadroom;
   if (!allows_redundancy()) return kDrainingAudioHeadroom;
@@ -307,6 +330,12 @@ void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decisi
   decision.rate = std::max({share, reporter_.get_audio_rate() * get_audio_headroom(), kMinLaneRate});
   decision.optional_traffic_rate = share;
   decision.priority_limit = allocation_.priority_limit;
+  decision.deferred_audio_limit = std::min(allocation_.deferred_audio_limit, kEstablishedAudioLimit);
+  // A lane may have more than its share of the oldest calls.
+  if (allocation_.defers_audio() && holds_excess_audio()) {
+    const DataRate undeferred_rate = reporter_.get_offered_rate_below(decision.deferred_audio_limit);
+    decision.rate = std::max(decision.rate, undeferred_rate * kUndeferredAudioHeadroom);
+  }
   if (allocation_.is_probing && !summary.is_suspect && reporter_.get_round_trip_rise() < kMaxPaddedRoundTripRise) {
     decision.padding_rate =
         std::min(share, std::max(reporter_.get_demand(0) * kMaxPaddingRatio, reporter_.get_peak_media_cost()));
@@ -319,6 +348,11 @@ void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decisi
   if (exceeds_audio_share(kMinBatchedAudioShare) && !repair_.uses_audio_parity()) {
     decision.batch_delay =
         std::max(decision.batch_delay, allocation_.is_policed ? kPolicedBatchDelay : kLimitedBatchDelay);
+    // The controller counts only the headers of full datagrams.
+    if (is_filled_by_audio()) {
+      const Duration fill_time = get_audio_fill_time(decision.max_datagram_size);
+      decision.batch_delay = std::max(decision.batch_delay, std::min(fill_time * 4 / 5, kMaxFilledBatchDelay));
+    }
   }
 }
 
@@ -349,6 +383,7 @@ void TrunkPolicy::update_repair_conditions(const LinkSummary& summary, const Rat
   if (allocation_.expects_overflow) {
     conditions.audio_loss_fraction = std::max(conditions.audio_loss_fraction, kExpectedOverflowLoss);
     conditions.round_duration += kExpectedRoundTripRise;
+    conditions.expects_overflow = true;
   }
   conditions.has_spare_rate_for_video = !is_paced;
   conditions.is_relay_busy = is_relay_busy_;

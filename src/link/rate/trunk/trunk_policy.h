@@ -24,6 +24,8 @@ class TrunkPolicy : public LinkPolicy {
   void set_allocation(Instant now, const TrunkAllocation& allocation);
   // The lane's previous session, whose traffic this one takes over, had previous.
   void inherit_state(const TrunkPolicy& previous);
+  // For a closed session. The controller would take its reports for those of the lane's next session.
+  void stop_reports() { handle_report_ = nullptr; }
   // See RepairConditions::is_relay_busy.
   void set_relay_busy(bool is_busy) { is_relay_busy_ = is_busy; }
   bool has_allocation(Instant now) const { return now - allocation_time_ <= kTrunkMessageLifetime; }
@@ -40,8 +42,9 @@ class TrunkPolicy : public LinkPolicy {
   bool holds_excess_audio() const;
   double get_audio_headroom() const;
   void decide_rate(const LinkSummary& summary, RateDecision& decision) const;
-  Duration choose_stalled_batch_delay() const;
-  void decide_stall(RateDecision& decision) const;
+  Duration get_audio_fill_time(size_t max_size) const;
+  Duration choose_stalled_batch_delay(const LinkSummary& summary) const;
+  void decide_stall(const LinkSummary& summary, RateDecision& decision) const;
   void decide_pacing(const LinkSummary& summary, RateDecision& decision) const;
   void update_repair_conditions(const LinkSummary& summary, const RateDecision& rate);
   void decide_repair(const LinkSummary& summary, RepairDecision& decision) const;

@@ -33,6 +33,7 @@ class TrunkReporter {
   DataRate get_reported_demand() const { return reported_demand_; }
   // The admitted original audio. It follows a rise within one report interval.
   DataRate get_audio_rate() const { return audio_rate_; }
+  DataRate get_offered_rate_below(Priority limit) const { return offered_.get_rate_below(limit); }
   // When the lane itself last had loss or a queue that may be congestion.
   Instant get_evidence_time() const { return evidence_time_; }
   Duration get_round_trip_rise() const { return round_trip_rise_; }
