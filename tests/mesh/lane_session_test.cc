@@ -96,6 +96,29 @@ TEST_F(LaneSessionTest, OnlyLaneLeavesAStalledWorker) {
   EXPECT_LE(lost_count, 32);
 }
 
+// K895.
+TEST_F(LaneSessionTest, KeyRotationDoesNotLiftTheLimitOfATrunkThatShedsAudio) {
+  start_calls(20ms);
+  // About 500 kbit/s, for two thirds of the audio from relay 2.
+  Instant idle_time;
+  const auto mesh_filter = mesh_.filter;
+  bool is_rotating = false;
+  Priority max_limit = 0;
+  mesh_.filter = [&](MemoryMesh::Datagram& datagram) {
+    if (datagram.source != mesh_.get_address(2) || datagram.destination != mesh_.get_address(1))
+      return mesh_filter(datagram);
+    for (const LinkMeasurement& link : mesh_.get_relay(2).get_status().links) {
+      if (is_rotating && link.capacity) max_limit = std::max(max_limit, link.priority_limit);
+    }
+    return mesh_.pass_bottleneck(datagram, 16us, idle_time);
+  };
+  mesh_.run_for(10s);
+  is_rotating = true;
+  rotate_key();
+  EXPECT_GT(max_limit, 0);
+  EXPECT_LT(max_limit, kOriginalAudioLimit);
+}
+
 TEST(LaneDialTest, DialUsesASecretThatWasReloadedUnderTheSameId) {
   MemoryMesh mesh({{}, {}});
   mesh.restart_relay(2, {mesh.get_address(2).ip, 7001});

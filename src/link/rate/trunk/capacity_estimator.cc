@@ -129,7 +129,13 @@ void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const
   }
   queue_delay_ = is_competing() ? 0us : std::max(period_delay_ - get_fit().path_delay, 0us);
   if (is_probing()) return continue_probe(now, pool);
-  capacity_ = is_competing() ? cross_traffic_.get_rate_share() : get_fit().capacity;
+  DataRate fitted_capacity = get_fit().capacity;
+  // The rate of a single period can be a multiple of the true one, and the model may follow it.
+  if (phase_ == Phase::kHold && fitted_capacity > capacity_) {
+    const DataRate sent_rate = pool.sum_delivery({now - kProbeThroughputWindow}).send_rate;
+    fitted_capacity = std::min(fitted_capacity, std::max(capacity_, sent_rate * kMaxEstimateError));
+  }
+  capacity_ = is_competing() ? cross_traffic_.get_rate_share() : fitted_capacity;
   if (phase_ == Phase::kHold && !get_fit().has_queue)
     capacity_ = std::max(capacity_, measure_throughput(now, pool, kHoldThroughputWindow));
   if (!is_probed_capacity_valid(now, pool)) probed_capacity_ = {};
@@ -274,8 +280,9 @@ void CapacityEstimator::enter_phase(Instant now, Phase phase) {
   } else if (phase == Phase::kHold) {
     displaced_capacity_ = {};
   } else if (phase == Phase::kProbe) {
+    const DataRate start_capacity = std::min(get_fit().capacity, capacity_);
     model_.limit_evidence(get_fit().capacity, kProbeStartEvidence);
-    probe_rate_ = probe_start_capacity_ = capacity_ = std::max(get_fit().capacity, probed_capacity_ * kHoldGain);
+    probe_rate_ = probe_start_capacity_ = capacity_ = std::max(start_capacity, probed_capacity_ * kHoldGain);
   }
   loss_response_ = {};
   phase_ = phase;
