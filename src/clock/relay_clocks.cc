@@ -368,7 +368,7 @@ void RelayClocks::start_withdrawal(Instant now, Trunk& trunk) const {
 
 LinkOffset RelayClocks::get_trunk_offset(Instant now, const Trunk& trunk) const {
   LinkOffset offset = trunk.clock.get_offset(now);
-  if (std::max(dispute_, trunk.remote_dispute) >= ReportDispute::kSinceBoot) offset.remove_credit();
+  if (is_disputed_since_boot(trunk)) offset.remove_credit();
   // After a standstill, the earlier credit was true.
   if (now - trunk.withdrawal_time < kWithdrawalNoticeTime && !trunk.clock.covers_move(now))
     offset.margin = std::min(offset.margin, trunk.margin_before_withdrawal);
@@ -384,8 +384,9 @@ LinkOffset RelayClocks::get_offset(Instant now, const Remote& remote) const {
 Duration RelayClocks::estimate_outgoing_delay(Instant now, RelayId neighbour, Duration round_trip_time) const {
   const std::scoped_lock lock(mutex_);
   const auto trunk = trunks_.find(neighbour);
-  return trunk != trunks_.end() ? trunk->second.clock.estimate_outgoing_delay(now, round_trip_time)
-                                : round_trip_time / 2;
+  // A short delay by disputed reports would attract flows that cannot prove it.
+  if (trunk == trunks_.end() || is_disputed_since_boot(trunk->second)) return round_trip_time / 2;
+  return trunk->second.clock.estimate_outgoing_delay(now, round_trip_time);
 }
 
 }  // namespace wovenline

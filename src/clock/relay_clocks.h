@@ -94,6 +94,9 @@ class RelayClocks {
   void add_exchange(Instant now, Trunk& trunk, const ClockProbe& probe, Instant request_time);
   bool is_nearest_trunk(Instant now, const Trunk& trunk) const;
   void add_reports(Instant now, Trunk& trunk, const WallClockReport& remote_report) const;
+  bool is_disputed_since_boot(const Trunk& trunk) const {
+    return std::max(dispute_, trunk.remote_dispute) >= ReportDispute::kSinceBoot;
+  }
   // Precedes the change that lowers the trunk's credit.
   void start_withdrawal(Instant now, Trunk& trunk) const;
   LinkOffset get_trunk_offset(Instant now, const Trunk& trunk) const;

@@ -65,6 +65,19 @@ TEST_F(DeadlineProofTest, MeasuresEachDirectionOfATrunk) {
               1);
 }
 
+// K872. Only one trunk has a baseline that contradicts the rebooted relay, but none gives credit.
+TEST_F(DeadlineProofTest, TrunkOfADisputedRelayReportsNoDirectionAsShort) {
+  add_hosts(3);
+  set_link(0, 1, {20ms});
+  set_link(2, 1, {120ms, 320ms});
+  run_for(10s);
+  set_link(0, 1, {60ms});
+  reboot_host(1);
+  run_for(5s);
+  ASSERT_GE(measure_cost({2, 1}), 320ms);
+  EXPECT_EQ(hosts[2].clocks->estimate_outgoing_delay(hosts[2].clock.read_time(now), 2, 440ms), 220ms);
+}
+
 TEST_F(DeadlineProofTest, ExchangeAcrossARouteChangeInflatesNeitherDirection) {
   start_regions(2, {41ms, 13ms});
   set_link(0, 2, {260ms});
