@@ -68,3 +68,6 @@ Those figures are with 560 ms; 320 ms gave 940 and 1,070. `AccessLinkTest.Search
 No gain came from dropping retransmissions that the first feedback's queue makes late, or from dropping late audio behind 150 ms of queue in place of 300.
 The remaining gaps come from the peer's duplicates through a standby, which the downlink takes for other traffic. If the SDK may use TLS, the end of the outage also completes
 a TLS dial to each searched relay and one from a new port, whose replay adds to the old link's retransmissions: both callers on 170 kbit/s then have gaps of 1.7 s.
+
+That first form delayed a failover: when all of a caller's relays crash, nothing arrives either, and `lost_first_datagram_of_a_session_*` had a gap of 1.5 s. The first three hellos of a dial are now exempt.
+The first row then has 930 ms and 1 of 6 seeds, and the second 1,380 ms and 4 of 6.
