@@ -40,6 +40,9 @@ TEST_P(FailoverSeedRange, BreaksNoPromise) {
 
 INSTANTIATE_TEST_SUITE_P(FailoverRegression, FailoverSeedRange,
                          testing::Values(std::tuple("audio_does_not_expire_by_an_inflated_route_estimate", 1009, 4),
+                                         std::tuple("black_holes_behind_access_queues", 4015, 4),
+                                         std::tuple("region_crash_with_a_narrow_link_from_the_nearest_standby", 1001,
+                                                    4),
                                          std::tuple("caller_leaves_a_late_route_for_a_remote_relay", 1001, 4),
                                          std::tuple("caller_leaves_a_lossy_ecmp_member", 1001, 6),
                                          std::tuple("caller_leaves_a_remote_relay_that_loses_its_route", 1001, 4),

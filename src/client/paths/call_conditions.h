@@ -44,6 +44,8 @@ struct CallConditions {
   bool expects_stalls = false;
   // A trunk sheds. The link to a remote relay may cross the same bottleneck.
   bool is_mesh_congested = false;
+  // The selected route sheds this call's audio.
+  bool is_audio_shed = false;
   // The selected route crosses a bottleneck that so few calls share that they may bypass it.
   bool is_route_narrow = false;
   // The selected route is known to be no detour through a third region.

@@ -100,7 +100,11 @@ void CandidatePairTable::recover_link() {
   const Candidate best = make_candidate(failure.choose_first_path(alternatives));
   if (failure.is_replaced_by(*best.path)) {
     plan_.original = best.get_pair();
-    plan_.duplicate.reset();
+    // The selected egress may have failed too, so the duplicates that recover_route sends to another continue.
+    const bool tests_other_egress = plan_.duplicate && !is_selected_valid() && conditions_.has_spare_rate &&
+                                    plan_.duplicate->path_id != failing.id &&
+                                    plan_.duplicate->egress != plan_.original.egress;
+    if (!tests_other_egress) plan_.duplicate.reset();
   } else {
     plan_.original = plan_.selected;
     plan_.duplicate = best.get_pair();
@@ -301,8 +305,18 @@ bool CandidatePairTable::bypasses_congestion(const Candidate& candidate) const {
       candidate.route->is_reverse_valid &&
       (!selected_.route->is_reverse_valid ||
        candidate.route->reverse_delay + kMinLinkDelayGain < selected_.route->reverse_delay);
-  return !path.is_congested() &&
-         (conditions_.is_audio_late || is_faster_in_reverse || (path.is_remote && now_ - path.audio_time < kMaxJitter));
+  // A call whose audio a working route sheds would take the capacity of an older one.
+  if (conditions_.is_audio_shed && !conditions_.is_route_suspect) return false;
+  return carries_peer_audio(candidate) ||
+         (!path.is_congested() && (conditions_.is_audio_late || is_faster_in_reverse ||
+                                   (path.is_remote && now_ - path.audio_time < kMaxJitter)));
+}
+
+// The loss of a link that was idle takes seconds to decay, so audio that arrives now is the better evidence.
+bool CandidatePairTable::carries_peer_audio(const Candidate& candidate) const {
+  const auto& [path, route] = candidate;
+  return path->is_remote && route->is_reverse_valid && !selected_.route->is_reverse_valid &&
+         now_ - path->audio_time < kMaxJitter && path->queue_delay < kMaxJitter;
 }
 
 // The slow rotation of a reduced scope takes seconds to reach a given pair.
@@ -311,7 +325,7 @@ std::optional<CandidatePair> CandidatePairTable::find_likely_pair_to_probe() {
   std::vector<Candidate> candidates = list_candidates();
   std::erase_if(candidates, [this](const Candidate& candidate) {
     return (conditions_.is_mesh_congested && !bypasses_congestion(candidate)) || !is_likely_valid(candidate) ||
-           !may_probe(*candidate.path) || candidate.route == selected_.route;
+           (!may_probe(*candidate.path) && !carries_peer_audio(candidate)) || candidate.route == selected_.route;
   });
   if (candidates.empty()) return std::nullopt;
   const auto get_rank = [this](const Candidate& candidate) {

@@ -104,6 +104,7 @@ class CandidatePairTable {
   // Another relay of this caller's region that gets probes whatever the scope; null if there is no reason or relay.
   const AccessPath* find_sibling_to_probe() const;
   bool bypasses_congestion(const Candidate& candidate) const;
+  bool carries_peer_audio(const Candidate& candidate) const;
   bool may_probe(const AccessPath& path) const;
   // Of the pairs that are likely to be valid, the one whose last probe is oldest. nullopt while a pair delivers.
   std::optional<CandidatePair> find_likely_pair_to_probe();

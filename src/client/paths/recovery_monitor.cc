@@ -212,6 +212,7 @@ CallConditions RecoveryMonitor::get_conditions() const {
                                      peer_spare_rate.value_or(audio_rate) >= audio_rate,
           .expects_stalls = context_.now - stall_time_ < kStallMemory,
           .is_mesh_congested = context_.now - trunk_congestion_time_ < kLongHoldTime,
+          .is_audio_shed = notice.service.route_layer_count == 0,
           .is_route_narrow = notice.allows_bypass || (peer_.is_report_fresh() && peer_.get_report().is_route_narrow),
           .is_route_direct = notice.is_route_direct,
           .is_route_suspect = notice.service.route_suspect || notice.routes_to_standby,
