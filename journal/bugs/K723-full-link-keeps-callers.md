@@ -51,3 +51,9 @@ of 2.92 bytes per payload byte on 18 of 32 new seeds, against 4 before, with up 
 ## Independent test
 
 A crash behind trunks of 1.0 and 1.3 Mbit/s gave gaps of up to 635 ms, against 3 s once before.
+
+## A further attempt
+
+Letting a caller return to its assigned relay without a receipt, as in a drain, brought 9 of 10 back. All nine were still degraded 19 s after the restart, so it was not kept.
+Without it, one seed in three stays overloaded after the crash, and the newest calls are shed for over 10 s. That begins while no caller is on a remote link, so it is the trunk's recovery (K206).
+After the cut, the gaps of over 1 s that were traced are those of bystanders, which the trunk sheds for the recovery of the others.
