@@ -104,6 +104,24 @@ every 3 s. Real `cpu_overload` therefore still misses its 35% in some runs. Thes
 | That version, in 6 alternating pairs of runs | 37% | 35% |
 | The first, and a cut of 12% from a rising delay of 35 ms (6 windows, side by side) | 43% | 47% |
 
+## Leaving the datagrams of shed calls unread
+
+At 400% the first cut comes after 0.19 s and has the right depth. But the queue grows to 170 ms until the senders stop, and two such relays make the kept calls late.
+So a worker that shed calls discarded, before decryption, those datagrams that had waited for 50 ms and came from a shed caller or a standby link. Whole calls, in %:
+
+| Variant | Simulated at 400%, mean | Real, 300 calls, from 2 s after the onset: unchanged | With the variant |
+|---|---|---|---|
+| Unchanged | 4 (6 seeds), 8.5 (8 seeds) | | |
+| Shed callers only | 19 (6 seeds) | | |
+| Standby links too | 39 (12 seeds, 25 to 52) | At 300%: 23, 31, 23 | 0, 32, 0 |
+| The same, only for 500 ms after a shortage's first cut | 30 (12 seeds, 0 to 51) | At 260%, all invalid with an emulator 10 to 14 ms late: 28, 46, 40 | 3, 36, 7 |
+
+No real run kept a call whole through the onset, with or without it. It was not kept; `experiments/discard_shed_datagrams.patch` has the last variant. In a real trace of the second,
+the queue stood at 60 to 200 ms for 3 s, with bursts of datagrams that are probably the unanswered callers' retransmissions. The same trace shows what the simulator lacks: the cost
+factor rose from 0.62 to 1.0 within 2 s of the onset, so the first cut was too shallow. How much of that is the cost of the lab's signals is unknown. That is the lead for K701 too.
+
+Three or eight busy processes on the core of a real relay with 200 calls cost no audio, in one run each.
+
 ## Test
 
 `CpuShortage.CallsStayWholeThroughTheSuddenLossOfTwoThirdsOfTheCpu` is the former expected failure.
