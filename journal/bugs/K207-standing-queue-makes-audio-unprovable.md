@@ -94,3 +94,10 @@ wide intervals, where 0.2.0 lost a part.
   relays (2 of 2 real runs). All clocks stepped by 100 ms, those of the older relays 15 s later, and the late packets fell in
   those 15 s. The SDKs of 3febfcc and 0.2.0 lost audio there instead. The section above has the fix. In the same runs, a long call
   between two current SDKs lost one direction for 17 s, against 7 s with those of 0.2.0, which had 1 to 3 late packets. That remains (see K84).
+
+## Under the proof from link to link
+
+The sections above describe mesh time. The retained bounds now lose only the drift of 0.2 ms a second, and since [K821](K821-standing-queue-silences-downlink.md) the relays charge no queue twice. `long_downloads_outlast_the_clock_samples` has 97.8% of its audio in place of 97.4% (10 seeds).
+
+The rest is undecidable while the queues stand. Let the two callers' clocks drift apart by 200 ppm, and let the least queue on the way forward grow, and the one on the way back shrink, by 0.2 ms a second. All timestamps equal those of equal clocks and unchanged queues,
+until the way back has no queue left. Only an exchange through a shorter queue, or `read_utc_us`, excludes that, and pulses that empty the queue cost up to 37% of the audio.

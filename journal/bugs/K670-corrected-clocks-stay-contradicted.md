@@ -20,3 +20,6 @@ The new tests found a second false status. When three relays of one region stepp
 contradicted trunks. A trunk now abstains from the status if its neighbour's step or reboot accounts for its result.
 
 **Left.** A majority of false kernels still names a true one, unless [they are distant, and have stepped or rebooted](K650-steps-that-trunks-lost.md).
+
+A true clock is also named if both delays change unequally during its reboot. Delays of 120 and 40 ms that become 220 and 80 ms have the timestamps of a kernel that is 100 ms ahead beside a reverse delay that rose by 140 ms.
+The expected failure is `UnequalChangesOfBothDelaysDuringAReboot...`.

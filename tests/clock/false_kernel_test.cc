@@ -165,6 +165,18 @@ TEST_F(FalseKernelTest, RouteChangeDuringARebootLeavesATrueClockUnconfirmed) {
   EXPECT_EQ(get_condition(2), ClockCondition::kContradicted);
 }
 
+// K670. A kernel that is 100 ms ahead has the same timestamps if only the reverse delay has risen, by 140 ms.
+TEST_F(FalseKernelTest, UnequalChangesOfBothDelaysDuringARebootAreReportedOnlyForThatRegion) {
+  add_two_regions(2, 2);
+  run_calls(10s);
+  set_region_delays(220ms, 80ms);
+  reboot_with_error({2, 3}, 0ms);
+  run_calls(5s);
+  EXPECT_EQ(get_condition(0), ClockCondition::kHealthy);
+  report_expected_failure(get_condition(2) == ClockCondition::kContradicted,
+                          "K670: a true clock is reported as contradicted");
+}
+
 TEST_F(FalseKernelTest, OnlyTheRegionThatSteppedOrRebootedIsReported) {
   add_two_regions(1, 3);
   const auto expect_second_region_reported = [&] {
