@@ -68,11 +68,12 @@ Traces of generated overloads (`bench/stress/audio_overload.py`) showed three ca
 | Not kept: the first two, and a probe ends at a model-free test of its loss | 29.3 | 2.16 | 88.2 |
 
 The first change shows behind a queue of 80 ms: with 50 calls on 2.7 Mbit/s, the old calls' bad windows fell from 11 to 0% on five seeds, and from 6.3 to 1.3% on five others.
-The three changes together gain more than K861 had cost on this benchmark.
+K861 had cost 3 points on the whole benchmark, which was not run again.
 
 Other failed attempts: copies of the old calls' retransmissions during the test; holding the excess behind a policer, which removes the evidence for shedding, so the overload returns every half second;
 subtracting the measured overhead, which the onset inflates for 2 s; and shedding again without evidence for 1 s.
 
-**What remains.** The original case had 1 of 40 flows with a bad window, of 97.6%, in one run on real processes. Behind a policer or a queue of 20 ms, the test for random loss sends three times the audio for 0.3 s, and the old calls lose up to a window. With 30 ms of jitter, the model can still overestimate the capacity by a third.
+**What remains.** The original case passed two of four runs on real processes, and otherwise had 1 and 4 of 40 flows with a window of 97.2 to 97.6%. `audio_overload_hits_old_calls` fails on 3 of 12 seeds, and now starts at one of them.
+Behind a policer or a queue of 20 ms, the test for random loss sends three times the audio for 0.3 s, and the old calls lose up to a window. With 30 ms of jitter, the model can still overestimate the capacity by a third.
 
 **Test.** `CongestionRegression.OldestCallsPrecedeTheExcessAudioBehindAQueue`. **Cost.** Up to 12 ms more delay on a link that audio fills, and up to 12% fewer calls on one that is also lossy.

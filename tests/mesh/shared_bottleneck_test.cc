@@ -7,7 +7,8 @@
 namespace wovenline {
 namespace {
 
-TEST(SharedBottleneckTest, UpperLayersOfOneRegionPairYieldToLowerLayersOfAnother) {
+// Returns whether video1 to one region displaces video0 to the other. The trunks run for settling_time first.
+bool displaces_base_layer(Duration settling_time) {
   MemoryMesh mesh({{}, {}, {}});
   const auto add_call = [&](CallId call_id, RelayId egress, const std::array<size_t, kLayerCount>& payload_sizes) {
     MemoryMesh::Caller& sender = mesh.add_caller(mesh.issue_ticket(call_id, 0, {1}, {egress}));
@@ -24,12 +25,20 @@ TEST(SharedBottleneckTest, UpperLayersOfOneRegionPairYieldToLowerLayersOfAnother
     return datagram.source != mesh.get_address(1) || !is_to_relay ||
            mesh.pass_bottleneck(datagram, time_per_byte, idle_time);
   };
-  mesh.run_for(10s);
+  mesh.run_for(settling_time);
   const auto base = mesh.measure_delivery(*base_sender, *base_receiver, 5s);
   const auto layered = mesh.measure_delivery(*layered_sender, *layered_receiver, 5s);
   EXPECT_GE(base[0], 0.98);
   EXPECT_GE(layered[0], 0.98);
-  report_expected_failure(base[1] < 0.9 && layered[2] > 0.5, "video1 to one region displaces video0 to another");
+  return base[1] < 0.9 && layered[2] > 0.5;
+}
+
+// Two controllers compete for the bottleneck, and which of them has more of it changes with time.
+TEST(SharedBottleneckTest, UpperLayersOfOneRegionPairYieldToLowerLayersOfAnother) {
+  bool is_displaced = false;
+  for (Duration settling_time = 10s; settling_time <= 60s && !is_displaced; settling_time += 5s)
+    is_displaced = displaces_base_layer(settling_time);
+  report_expected_failure(is_displaced, "video1 to one region displaces video0 to another");
 }
 
 }  // namespace
