@@ -70,3 +70,20 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - Four or five calls behind shared links with queues of 250 and 500 ms kept all audio. So did ec7ab6e, so these cases
   show only that there is no regression in them.
 - Simulated 100 links beside TCP and four shared links. Beside downloads, it showed K207.
+
+## Pulses and redundancy behind a shared queue (tried, not landed)
+
+Simulated, on `many_video_calls_share_a_long_queue` with 6 seeds. A log showed that pulses succeed at the other calls' cost (113 to 890 kbit/s in 1.2 s), and that the queue then stops the redundancy of audio, but not video.
+
+| Variant | Audio, % | Bad windows, %: all; from 4 s on |
+|---|---|---|
+| Unchanged | 98.2 | 34 |
+| A: behind other traffic, redundancy keeps 10 times the random loss | 98.3 | 31 |
+| B: a pulse fails if it meets 30 ms of queue | 98.3 | 32 |
+| C: a queue that has responded is tested from 60 ms | 98.3 | 34 |
+| A and B | 99.1 | 18; 1.8 |
+| A, B and C | 99.2 | 18; 0.8 |
+| The same, with B only behind a queue that has responded | 97.6 | 37; 20 |
+
+The bad windows that remain are at the fall. B lowered the fitting video of `competing_flows` from 96 to 90%, and A the audio of K834's scenario from 63 to 58%.
+Left to try: A only for calls with video, and B relative to the queue that stood before the pulse.

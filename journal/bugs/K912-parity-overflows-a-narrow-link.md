@@ -18,4 +18,9 @@ Beyond 20% of loss the link repairs as before.
 
 **Cost.** Parity starts later and less often: `thin_lossy_access` has 88.6% in place of 91.0, and 170 kbit/s with 12% of loss 94.9 in place of 95.9.
 
-**Open.** In the original case single flows still have gaps of up to 1.4 s, against 0.35 s. They remain with the changes of K106, K910 and K911 switched off.
+**A second report** of that test had 60 to 70% against 85 to 91% on 110 kbit/s behind a queue of 1 s. The throughput from the gaps between consecutive datagrams left that queue standing.
+It was removed, which costs the thin links up to 0.4 points: that case has 89.6%, against 67.9% with it and 87.2% before it. Using it only behind 100 ms of queue or less gave 82%.
+`LossyAccessLink.LongQueueOfAFullLinkDrains` covers it.
+
+**Open.** Without that estimate, the original case has 89% over 4 seeds and the second row 96.2%. In the original case one flow had 21% and gaps of 2.4 s, against 86% or more and 0.35 s before.
+It changed its route 27 times, also to remote relays, while its links shed nothing. Such flows remain with the changes of K106, K910 and K911 switched off, and were not attributed.

@@ -37,10 +37,10 @@ TEST(LossyAccessLink, RiseOfKnownRandomLossLeavesRateForRepair) {
             97.5);
 }
 
-// K106. Neither link holds a copy of each packet beside its other repair.
+// K106. Neither link holds a copy of each packet beside its other repair. The means include the fall, which costs most.
 TEST(LossyAccessLink, ParityRepairsAudioOnALinkWithoutRoomForCopies) {
   constexpr std::string_view kThinLink = "capacity_mbit_s = 0.135, queue_ms = 100, loss_percent = 5, jitter_ms = 15";
-  EXPECT_GE(measure_mean_on_time_percent(kThinLink, "delay_ms = 40", /*trunk_delay_ms=*/10), 98);
+  EXPECT_GE(measure_mean_on_time_percent(kThinLink, "delay_ms = 40", /*trunk_delay_ms=*/10), 97.5);
   EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.17, queue_ms = 100, loss_percent = 5, jitter_ms = 15"),
             98);
 }
@@ -60,6 +60,23 @@ access = { delay_ms = 50, capacity_mbit_s = 0.212, capacity_variation_percent = 
 )",
                                            "test.toml");
   EXPECT_GE(Simulation(scenario, 1).finish_run()["audio"]["on_time_percent"].get<double>(), 85);
+}
+
+// K912. Audio fills the link, so a capacity without a margin would leave the queue standing beyond the deadline.
+TEST(LossyAccessLink, LongQueueOfAFullLinkDrains) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 25
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 15 }]
+[[calls]]
+name = "main"
+count = 4
+from = "a"
+to = "b"
+audio_frame_ms = 10
+access = { delay_ms = 10, capacity_mbit_s = 0.11, queue_ms = 1000, loss_percent = 5, burst_ms = 20 }
+)",
+                                           "test.toml");
+  EXPECT_GE(Simulation(scenario, 1).finish_run()["audio"]["on_time_percent"].get<double>(), 82);
 }
 
 // K913. TCP hides the loss, so a path over TLS would look better until its duplicates overflowed the link.

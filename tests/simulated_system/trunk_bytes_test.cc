@@ -15,6 +15,8 @@ struct Outcome {
   Json report;
   uint64_t offer_count = 0;
   uint64_t request_count = 0;
+  // From the start of the calls, until the other two are counted.
+  uint64_t initial_request_count = 0;
 };
 
 Outcome simulate_long_trunk(int call_count, std::string_view settings, int duration_s = 8) {
@@ -35,7 +37,8 @@ windows = [{{ name = "late", from_s = 4, until_s = 6 }}]
   RelayCounters counters = simulation.get_relay(kStandbyIndex).get_relay()->get_status().counters;
   std::ranges::transform(counters, initial_counters, counters.begin(), std::minus());
   Outcome outcome{simulation.finish_run(), counters[static_cast<size_t>(RelayCounter::kOfferedDuplicates)],
-                  counters[static_cast<size_t>(RelayCounter::kRequestedDuplicates)]};
+                  counters[static_cast<size_t>(RelayCounter::kRequestedDuplicates)],
+                  initial_counters[static_cast<size_t>(RelayCounter::kRequestedDuplicates)]};
   EXPECT_EQ(outcome.report["exit_status"], 0) << outcome.report["violations"];
   return outcome;
 }
@@ -49,6 +52,8 @@ TEST(TrunkBytes, HealthyPathSendsOnlyOffersOnTheLastHopOfItsProtection) {
   const Outcome outcome = simulate_long_trunk(60, "", /*duration_s=*/9);
   EXPECT_GT(outcome.offer_count, 23'000);
   EXPECT_EQ(outcome.request_count, 0);
+  // 300 ms of each flow, for the attachment of its receiver.
+  EXPECT_LE(outcome.initial_request_count, 120 * 15);
   EXPECT_LT(get_wire_cost(outcome), 3.1);
 }
 

@@ -46,10 +46,6 @@ double count_passed_bytes(const DatagramDelivery& first, const DatagramDelivery&
                           (last.delivered_bytes - first.delivered_bytes) / (1 - random_loss_fraction));
 }
 
-bool is_consecutive(const DatagramDelivery& previous, const DatagramDelivery& delivery) {
-  return delivery.sent_bytes - previous.sent_bytes == delivery.size;
-}
-
 DataRate compute_rate(double byte_count, Duration duration) {
   return DataRate::from_bytes(byte_count, std::max(duration, 1us));
 }
@@ -172,9 +168,7 @@ std::optional<QueuedSpan> DeliveryHistory::find_queued_span(Instant min_send_tim
   const double sent_bytes = last.sent_bytes - first.sent_bytes;
   // The fate of external bytes is unknown, so they count only up to the link's own.
   const double external_factor = 1 + std::min(count_external_bytes(first.send_time, last.send_time) / sent_bytes, 1.0);
-  const DataRate throughput =
-      std::max(compute_rate(count_passed_bytes(first, last, max_loss), duration), compute_lossless_rate(index));
-  QueuedSpan span{.throughput = throughput * external_factor,
+  QueuedSpan span{.throughput = compute_rate(count_passed_bytes(first, last, max_loss) * external_factor, duration),
                   .send_rate = compute_rate(sent_bytes, last.send_time - first.send_time),
                   .loss_fraction = 1 - count_passed_bytes(first, last, 0) / sent_bytes};
   fit_own_share(index, span);
@@ -182,24 +176,6 @@ std::optional<QueuedSpan> DeliveryHistory::find_queued_span(Instant min_send_tim
   span.is_busy = standing_delay_ > span.throughput.get_time_for(standing_size_ * 0.7) + 4 * get_lasting_jitter();
   span.is_growing = span.is_busy && last.get_delay() - first.get_delay() > kMinDelayGrowth + jitter_ * 5 / 2;
   return span;
-}
-
-// Over the gaps between consecutive datagrams only. One that was lost behind the bottleneck has used it too, and the
-// estimate of such loss lags by seconds on a thin link.
-DataRate DeliveryHistory::compute_lossless_rate(uint64_t first_index) const {
-  double byte_count = 0;
-  Duration duration{};
-  for (uint64_t index = first_index + 1; deliveries_.contains(index); ++index) {
-    const DatagramDelivery& previous = deliveries_[index - 1];
-    const DatagramDelivery& delivery = deliveries_[index];
-    if (!is_consecutive(previous, delivery)) continue;
-    byte_count += delivery.size;
-    duration += delivery.arrival_time - previous.arrival_time;
-  }
-  // The few gaps that an overflow leaves are no fair sample.
-  const Duration span_duration = get_newest().arrival_time - deliveries_[first_index].arrival_time;
-  return duration < std::max(kMinSustainedDuration, span_duration / 2) ? DataRate()
-                                                                       : compute_rate(byte_count, duration);
 }
 
 // A least-squares fit of each gap between its two predictions.
@@ -216,7 +192,7 @@ void DeliveryHistory::fit_own_share(uint64_t first_index, QueuedSpan& span) cons
     const DatagramDelivery& previous = deliveries_[index - 1];
     const DatagramDelivery& delivery = deliveries_[index];
     // A datagram between the two may have been lost before or behind the bottleneck.
-    if (!is_consecutive(previous, delivery)) continue;
+    if (delivery.sent_bytes - previous.sent_bytes != delivery.size) continue;
     const double shared_gap_s = duration_s * to_seconds(delivery.send_time - previous.send_time) / send_duration_s;
     const double difference_s = duration_s * delivery.size / byte_count - shared_gap_s;
     const double gap_s = to_seconds(delivery.arrival_time - previous.arrival_time) - shared_gap_s;

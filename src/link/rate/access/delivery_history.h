@@ -64,7 +64,6 @@ class DeliveryHistory {
   Duration get_min_span_duration() const;
   void fit_own_share(uint64_t first_index, QueuedSpan& span) const;
   DataRate compute_sustained_rate(uint64_t last_index, double random_loss_fraction) const;
-  DataRate compute_lossless_rate(uint64_t first_index) const;
   void update_unqueued_loss(const DatagramDelivery& delivery);
   void update_jitter(const DatagramDelivery& delivery);
   void finish_burst();
