@@ -7,7 +7,7 @@ Found by model-run sweeps of the scenarios and by `search-faults`. All figures a
 | K888: a call starts in a draining region, and the link to its standby slows | 2 of 100 seeds, 1.3 and 1.7 s | The caller's other relays are behind the same slow link, and it reaches another region after 1 s. Packets without a proof give a receipt with a delay of 0, so it also selects a pair at 630 ms. Nothing was tried. | `black_hole_slow_neighbour` |
 | K889: video calls without a home relay share a lossy policer | 6 of 18 seeds, as before | Audio is lost when video starts or ramps on the new links. On one seed the relay's estimate of the downlink fell to 49 kbit/s, below the audio, and was 60 after 7 s. [Earlier attempts](../second-faults.md) failed, and nothing new was tried. | `SecondFaultScenario` |
 | K890: windows under 98% in the random search | 5 of 5,500 seeds from 5000001 and 6000001, and no gap over 1 s | See below | `remote_video_calls_share_a_narrowed_link`, `move_onto_a_link_with_a_small_mtu` |
-| K891: a call on a narrow link starts just before its region crashes | 10 of 24 seeds, up to 2.1 s; 9 and 2.9 s before K880 to K887 | Seed 11 of `world_mobile` had one such gap of 1.5 s. The link is not yet known to be narrow, so duplicates, probes and hellos queue 200 ms. The first clock samples wait in that queue, and the audio is then late by its proof. | `new_narrow_calls_lose_their_region` |
+| K891: a call on a narrow link starts just before its region crashes | 10 of 24 seeds, up to 2.1 s; 9 and 2.9 s before K880 to K887 | Seed 11 of `world_mobile` had one such gap of 1.5 s. The link is not yet known to be narrow, so duplicates, probes and hellos queue 200 ms. The first clock samples wait in that queue, and the audio is then late by its proof. A reduced scope for such a call left 4 of 18 seeds failing, against 5, and was not kept. | `new_narrow_calls_lose_their_region` |
 
 | Seed | Trace |
 |---|---|

@@ -38,19 +38,20 @@ TEST_P(FailoverSeedRange, BreaksNoPromise) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(FailoverRegression, FailoverSeedRange,
-                         testing::Values(std::tuple("audio_does_not_expire_by_an_inflated_route_estimate", 1009, 4),
-                                         std::tuple("black_holes_behind_access_queues", 4015, 4),
-                                         std::tuple("region_crash_with_a_narrow_link_from_the_nearest_standby", 1001,
-                                                    4),
-                                         std::tuple("caller_leaves_a_late_route_for_a_remote_relay", 1001, 4),
-                                         std::tuple("caller_leaves_a_lossy_ecmp_member", 1001, 6),
-                                         std::tuple("caller_leaves_a_remote_relay_that_loses_its_route", 1001, 4),
-                                         std::tuple("callers_leave_a_route_at_the_deadline_for_a_shared_relay", 1, 12),
-                                         std::tuple("fade_after_a_short_stall_gets_no_replay", 1001, 6),
-                                         std::tuple("false_alarms_on_a_long_trunk_beside_a_black_hole", 1007, 4),
-                                         std::tuple("sibling_trunk_bypasses_a_narrowed_trunk", 1004, 4)),
-                         [](const auto& info) { return std::get<0>(info.param); });
+INSTANTIATE_TEST_SUITE_P(
+    FailoverRegression, FailoverSeedRange,
+    testing::Values(std::tuple("audio_does_not_expire_by_an_inflated_route_estimate", 1009, 4),
+                    std::tuple("black_holes_behind_access_queues", 4015, 4),
+                    std::tuple("region_crash_with_a_narrow_link_from_the_nearest_standby", 1001, 4),
+                    std::tuple("caller_leaves_a_late_route_for_a_remote_relay", 1001, 4),
+                    std::tuple("caller_leaves_a_lossy_ecmp_member", 1001, 6),
+                    std::tuple("caller_leaves_a_lossy_ecmp_member", 8004, 2),
+                    std::tuple("caller_leaves_a_remote_relay_that_loses_its_route", 1001, 4),
+                    std::tuple("callers_leave_a_route_at_the_deadline_for_a_shared_relay", 1, 12),
+                    std::tuple("fade_after_a_short_stall_gets_no_replay", 1001, 6),
+                    std::tuple("false_alarms_on_a_long_trunk_beside_a_black_hole", 1007, 4),
+                    std::tuple("sibling_trunk_bypasses_a_narrowed_trunk", 1004, 4)),
+    [](const auto& info) { return fmt::format("{}_{}", std::get<0>(info.param), std::get<1>(info.param)); });
 
 // Some seeds of these scenarios still break a promise, so the test bounds their number.
 using SecondFaultScenario = testing::TestWithParam<std::string>;

@@ -152,6 +152,10 @@ PathRole AttachmentSet::choose_idle_role(const RelayConnection& connection) cons
     return PathRole::kDormant;
   const bool is_recovering = dialler_.get_demand().is_recovering && !path.cost.is_metered;
   if (is_searching() || is_recovering || !is_selected_up || selected.cost.is_closing) return PathRole::kStandby;
+  // The loss of a port makes its link look narrow, and would take most of the few hellos of a background path.
+  if (dialler_.get_demand().needs_port && path.relay == selected.relay && path.carrier == selected.carrier &&
+      selected.get_loss_fraction() > kMaxRandomLossFraction)
+    return PathRole::kStandby;
   // A narrow link has no room for fast hellos and probes, and a minimal one none for heartbeats either.
   const LastMile& last_mile = connection.get_last_mile();
   if (selected.has_link() && (path.is_valid() ? last_mile.is_minimal() : last_mile.is_narrow()))
