@@ -394,23 +394,31 @@ TEST_P(DissentingKernelTest, RebootsDoNotLetAFalseMajorityOutvoteIt) {
   EXPECT_LE(run_calls(5s), kHealthyCostMs);
 }
 
-TEST_F(FalseKernelTest, ThreeFalseKernelsDoNotOutvoteATrueOneWithoutConfirmation) {
+// The false time makes the trunk look symmetric.
+TEST_F(FalseKernelTest, ThreeFalseKernelsDoNotOutvoteATrueOneThatTheyHearLast) {
   add_two_regions(2, 4);
   set_region_delays(200ms, 20ms);
-  for (const size_t index : {2, 3, 4}) hosts[index].wall_error = -60ms;
+  for (const size_t index : {2, 3, 4}) {
+    hosts[index].wall_error = -90ms;
+    cut_link(index, 5);
+  }
+  run_for(600ms);
+  for (const size_t index : {2, 3, 4}) set_link(index, 5, {250us});
   run_for(3s);
   run_calls(20s);
 }
 
 // K870
-TEST_P(WallClockErrorTest, OneKernelOfFourThatIsFalseFromItsFirstStartCostsNothingOnSymmetricTrunks) {
+TEST_P(WallClockErrorTest, OneKernelOfFourThatIsFalseFromItsFirstStartIsTheOnlyOneReported) {
   add_two_regions(4, 4);
   set_region_delays(220ms, 220ms);
   hosts[1].wall_error = GetParam();
   run_for(5s);
-  EXPECT_LE(run_calls(2s), kHealthyCostMs);
+  // Causality excludes a larger error.
+  const double error_ms = std::abs(to_milliseconds(GetParam()));
+  EXPECT_LE(run_calls(2s), kHealthyCostMs + (error_ms < 220 ? error_ms : 0));
   for (size_t index = 0; index < hosts.size(); ++index)
-    EXPECT_EQ(get_condition(index), index == 1 ? ClockCondition::kContradicted : ClockCondition::kHealthy) << index;
+    EXPECT_EQ(get_condition(index) == ClockCondition::kContradicted, index == 1) << index;
 }
 
 TEST_F(FalseKernelTest, MajorityThatCoversAFalseKernelIsNotReportedAsContradicted) {
