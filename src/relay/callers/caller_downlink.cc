@@ -56,6 +56,9 @@ void CallerSession::send_to_caller(Packet& packet) {
   const Duration downlink_cost = std::min(link.round_trip_time_ - heartbeat_.clock_savings,
                                           heartbeat_.max_downlink_cost.value_or(Duration::max()));
   header.delay_ahead = std::max(downlink_cost, 0us) + kClockErrorAllowance;
+  // A receiver that has retained a bound through its primary does not pay for the uplink to a distant standby.
+  if (!is_primary() && header.stream == Stream::kAudio && parts_.forwarder.get_time_left(header) < 0us)
+    header.delay_ahead = std::min(header.delay_ahead, link.round_trip_time_ / 2 + kClockErrorAllowance);
   // Whichever of a packet and its duplicate arrives first is the only one on this link, and needs its repair.
   header.is_duplicate = false;
   header.rank = 0;
