@@ -51,7 +51,7 @@ Without the fourth change, the other three gave gaps over 1 s behind the policer
 The callers' probes and heartbeats to the other region take a third of that link for 0.3 s. So the scenario stays an expected failure of K107, at the level of 0.2.1.
 
 After the other fixes of the same day, the narrow link has 79.8% on seeds 1 to 16, with gaps of 368 ms, and `short_cuts` 3.9% of bad windows on 20 seeds. The callers send 4% more bytes there than before those fixes.
-This fix and the later ones of the trunks alone give 0.6% on six seeds. Which change took part of the gain back was not found. Dropping a backlog that the queue would make late, and standbys that pause while suspect, gained nothing then.
+This fix and the later ones of the trunks alone give 0.6% on six seeds. The narrow link had 80.6% at 339edcc5 already, but the commit that took part of the gain back was not found. Dropping a backlog that the queue would make late, and standbys that pause while suspect, gained nothing then.
 
 **Tests.** `ShortCut.RecoveryDoesNotKeepANarrowLinkOverloaded` restores the system test that was deleted, with a stricter bound. `ShortCut.RepeatedCuts*` replace the expected failure `short_cuts_behind_a_policer`.
 The figures before the fix miss the bounds of the first two.
