@@ -1,6 +1,6 @@
 # K717: what stays open for TURN clients
 
-Earlier model-run tests and reviews found these. `TurnKnownIssue` and `TurnUnsteeredClientTest.NeedsAnIceRestartAfterACrash` show them, except the last two.
+Earlier model-run tests and reviews found these. `TurnKnownIssue` and `TurnUnsteeredClientTest.NeedsAnIceRestartAfterACrash` show them, except the last.
 
 | Issue | Why it is open |
 |---|---|
@@ -8,5 +8,4 @@ Earlier model-run tests and reviews found these. `TurnKnownIssue` and `TurnUnste
 | Two clients without ICE that vanish over UDP count as connected until their allocations expire | They send what two idle clients send: nothing. |
 | A client without libwebrtc needs an ICE restart or a new connection after its relay has failed | It does not leave its nominated pair, and aiortc and libnice have no second allocation. |
 | A payload that is empty or above 1,468 bytes is dropped | The relay's send buffers hold one datagram of an IPv4 link. It was not attempted. |
-| A packet that the send's last check drops counts as on time in the record | `SendBatch` does not know the caller of a datagram. It was not attempted, and needs a stall between a poll and its flush. |
 | One SDK packet was recorded at 404.5 ms on a saturated host | It was not reproduced. A preemption inside the application's callback would explain it. |

@@ -22,6 +22,8 @@ constexpr Duration kMinShaperDelay = 50ms;
 
 bool is_sender_report(Bytes payload) { return is_rtp_or_rtcp(payload) && payload[1] == 200; }
 
+size_t get_type_index(Bytes payload) { return is_rtp_or_rtcp(payload) ? get_payload_type(payload) : 128; }
+
 // While both relays serve, the peer may send to each in turn, so what is missing at one is no loss.
 void discard_later_losses(const ReceptionCounts& earlier, ReceptionCounts& counts) {
   for (size_t index = 0; index < kLayerCount; ++index) {
@@ -119,7 +121,7 @@ void ProxyCaller::detach_moved_caller(Instant successor_time, Instant contact_ti
     }
     if (contact_time < successor_time) {
       for (size_t index = 0; index < kLayerCount; ++index) {
-        counts.on_time_packets[index] -= unconfirmed_counts_[index];
+        counts.on_time_packets[index] -= std::min(unconfirmed_counts_[index], counts.on_time_packets[index]);
         counts.estimated_packets[index] += unconfirmed_counts_[index];
       }
       if (unconfirmed_counts_[0] > 0)
@@ -196,12 +198,19 @@ Bytes ProxyCaller::pop_payload(ClientSink& sink) {
   while (const std::optional<ReceivedPacket> packet = receiver_.pop_packet()) {
     if (sink.set_deadline(context_.now, packet->latest_handoff_time - kTurnAccessAllowance)) {
       ++unconfirmed_counts_[to_index(packet->layer)];
+      layers_by_type_[get_type_index(packet->payload)] = packet->layer;
       return packet->payload;
     }
     receiver_.discard_popped_packet();
   }
   sink.clear_deadline();
   return {};
+}
+
+void ProxyCaller::revoke_delivery(Bytes payload_start) {
+  const size_t index = to_index(layers_by_type_[get_type_index(payload_start)]);
+  ++revoked_counts_[index];
+  if (unconfirmed_counts_[index] > 0) --unconfirmed_counts_[index];
 }
 
 void ProxyCaller::send_payload(Instant arrival_time, Bytes payload) {
@@ -382,6 +391,10 @@ void ProxyCaller::send_report_to(const AttachmentList& peer_relays) {
 
 void ProxyCaller::update_heartbeat() {
   update_heartbeat_reception(context_, peer_, receiver_, status_);
+  for (size_t index = 0; index < kLayerCount; ++index) {
+    uint32_t& on_time_count = context_.heartbeat.quality.on_time_packets[index];
+    on_time_count -= std::min(revoked_counts_[index], on_time_count);
+  }
   // An instance that has taken over continues a call, whether or not it has heard the peer.
   context_.heartbeat.awaits_peer &= succession_ == Succession::kNone;
   context_.heartbeat.quality.takeover_count = context_.get_failover_count();

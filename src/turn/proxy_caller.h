@@ -75,6 +75,8 @@ class ProxyCaller final : public CallerLink {
   bool can_open_packet(const Packet& packet) { return receiver_.can_open_packet(packet); }
   // The next payload of the peer that is provably within its deadline, or an empty one. It sets sink's deadline.
   Bytes pop_payload(ClientSink& sink);
+  // A result of pop_payload that begins with payload_start has not left the relay after all.
+  void revoke_delivery(Bytes payload_start);
   // Returns the next timeout.
   Instant poll();
   // The backend has deleted the call.
@@ -134,6 +136,9 @@ class ProxyCaller final : public CallerLink {
   RelayNotice notice_;
   // As of when Presence::has_successor became true.
   ReceptionCounts succeeded_counts_;
+  // Of the last popped payload of each RTP payload type, and of the last of any other protocol.
+  std::array<Layer, 129> layers_by_type_{};
+  std::array<uint32_t, kLayerCount> revoked_counts_{};
   // A TURN client takes no messages.
   MessageChannel messages_{/*accepts_messages=*/false};
   PeerTracker peer_{context_};

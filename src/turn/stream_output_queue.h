@@ -1,6 +1,7 @@
 // The messages that wait for the next write to a TURN client's TCP or TLS stream. Its owner bounds their size.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "common/bytes.h"
@@ -16,8 +17,8 @@ class StreamOutputQueue {
   }
 
   // Empties the queue, and replaces output with the messages whose deadline has not passed. Returns the number of the
-  // others.
-  size_t take_messages(Instant now, ByteVector& output) {
+  // others, which handle_expiry gets.
+  size_t take_messages(Instant now, ByteVector& output, const std::function<void(Bytes)>& handle_expiry = {}) {
     output.clear();
     size_t expired_count = 0;
     Bytes remaining = bytes_;
@@ -26,6 +27,7 @@ class StreamOutputQueue {
         output.insert(output.end(), remaining.data(), remaining.data() + size);
       } else {
         ++expired_count;
+        if (handle_expiry) handle_expiry(remaining.first(size));
       }
       remaining = remaining.subspan(size);
     }

@@ -22,12 +22,16 @@ bool TurnFront::receive_datagram(const NetworkPath& source, Bytes datagram, Dura
 }
 
 void TurnFront::receive_handoff(const NetworkPath& source, Bytes datagram) {
+  TurnAllocation* allocation = allocations_.find_allocation(source);
+  if (!datagram.empty() && datagram[0] == kDroppedPayloadTag) {
+    if (allocation != nullptr) allocation->session.revoke_delivery(datagram.subspan(1));
+    return;
+  }
   Instant arrival_time = worker_.now;
   if (ByteReader reader(datagram); reader.read<uint8_t>() == kTimePrefixTag) {
     arrival_time = std::min(Instant{Duration{reader.read<int64_t>()}}, worker_.now);
     datagram = reader.read_remaining();
   }
-  TurnAllocation* allocation = allocations_.find_allocation(source);
   if (std::ranges::equal(datagram, kTurnEndMarker)) {
     // A middlebox or a change of network ends a stream too, so this is no release.
     if (allocation != nullptr) allocations_.remove_allocation(*allocation, false);

@@ -15,6 +15,8 @@ struct SharedState;
 inline constexpr std::array<uint8_t, 1> kTurnEndMarker{0};
 // Precedes a time and a message in a handoff. It starts no message of TURN or of the wire protocol.
 inline constexpr uint8_t kTimePrefixTag = 0xff;
+// Likewise precedes the first bytes of a payload that the driver has not sent to the client.
+inline constexpr uint8_t kDroppedPayloadTag = 0xfe;
 
 inline std::array<uint8_t, 1 + sizeof(int64_t)> encode_time_prefix(Instant time) {
   std::array<uint8_t, 1 + sizeof(int64_t)> bytes{kTimePrefixTag};
@@ -39,6 +41,8 @@ class TurnServer {
   // Takes the messages of streams, each after its encode_time_prefix, from any thread. Their paths have
   // Transport::kTls. It empties messages.
   void receive_stream_messages(HandoffBatch& messages);
+  // The driver has dropped message, which carries a payload of the peer to the client at path. From any thread.
+  void record_dropped_message(const NetworkPath& path, Bytes message);
 
   // The driver sets it before the first stream. Workers call it, and it empties messages. Each has the prefix of the
   // latest time at which it may leave.
@@ -53,6 +57,8 @@ class TurnServer {
   SecretKey nonce_key{};
 
  private:
+  void post_batch(size_t worker_index, HandoffBatch& batch);
+
   SharedState* shared_ = nullptr;
 };
 

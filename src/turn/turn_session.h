@@ -28,6 +28,9 @@ class TurnSession final : ProxyCaller::Listener {
   bool is_peer_address(const SocketAddress& address) const;
   void record_permission(const TurnAllocation& allocation, SocketAddress peer);
   void receive_payload(TurnAllocation& allocation, const SocketAddress& peer, Bytes payload, Instant arrival_time);
+  void revoke_delivery(Bytes payload_start) {
+    if (caller_ != nullptr) caller_->revoke_delivery(payload_start);
+  }
 
   // Returns the next timeout, or nullopt if the session has ended.
   std::optional<Instant> poll(ClientSink& sink);

@@ -151,6 +151,9 @@ int stall_after_first_message(int fd, mmsghdr* headers, unsigned int count, int 
 TEST_P(UdpFamilyTest, DatagramsThatExpireBeforeOrDuringAFlushAreDropped) {
   SendBatch stalling_batch(stall_after_first_message);
   stalling_batch.select_socket(*sender);
+  std::vector<size_t> dropped_sizes;
+  stalling_batch.set_drop_handler(
+      [&](const NetworkPath&, Bytes datagram) { dropped_sizes.push_back(datagram.size()); });
   const Instant now = read_unslewed_clock();
   // Rising sizes keep them out of one GSO message.
   size_t size = 0;
@@ -160,6 +163,7 @@ TEST_P(UdpFamilyTest, DatagramsThatExpireBeforeOrDuringAFlushAreDropped) {
   const auto has_size = [](size_t expected) { return testing::Field(&Arrival::payload, testing::SizeIs(expected)); };
   EXPECT_THAT(receive_arrivals(*receiver, 2), testing::ElementsAre(has_size(2), has_size(4)));
   EXPECT_EQ(stalling_batch.get_counters().dropped_datagrams, 2);
+  EXPECT_THAT(dropped_sizes, testing::ElementsAre(1, 3));
 }
 
 std::atomic<bool> has_stalled = false;

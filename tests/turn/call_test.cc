@@ -77,6 +77,27 @@ TEST(TurnCall, MessagesThatExpireBehindAWriteToAStreamAreDropped) {
   EXPECT_TRUE(queue.is_empty());
 }
 
+TEST(TurnCall, PayloadsThatTheDriverDropsAreNotOnTimeInTheRecord) {
+  TurnMesh mesh("ab");
+  auto [first, second] = mesh.add_turn_call(5);
+  send_media(mesh, {&first, &second}, 1s, 200);
+  std::vector<ByteVector> dropped_messages;
+  mesh.link_filter = [&, address = second.address](const auto& datagram) {
+    if (datagram.destination == address) dropped_messages.push_back(datagram.bytes);
+    return datagram.destination != address;
+  };
+  send_media(mesh, {&first, &second}, 200ms, 200);
+  mesh.link_filter = [](const auto&) { return true; };
+  ASSERT_EQ(dropped_messages.size(), 30);
+  for (const ByteVector& message : dropped_messages)
+    mesh.get_server(2).record_dropped_message({second.address}, message);
+  mesh.run_for(100ms);
+  ASSERT_EQ(second.refresh_allocation(0), StunError::kNone);
+  const ReceptionCounts counts = mesh.get_relay(2).build_load_report().ended_calls.at(0).counts;
+  EXPECT_EQ(counts.on_time_packets[0], count_packets({&second}));
+  EXPECT_EQ(counts.on_time_packets[1], count_packets({&second}, TurnMesh::kVideoType));
+}
+
 TEST(TurnCall, VideoIsPolicedToTheRatesOfTheLastUpdate) {
   TurnMesh mesh("ab");
   auto [first, second] = mesh.add_turn_call(5);

@@ -41,6 +41,7 @@ class RelayProcess {
       workers_.push_back(std::make_unique<RelayWorker>(workers_.size(), worker_sockets.size(), std::move(sockets),
                                                        config.receive_batch_delay,
                                                        tls_router_.make_config(workers_.size())));
+      workers_.back()->set_drop_handler(std::bind_front(&TurnServer::record_dropped_message, &turn_server_));
     }
     RelayConfig relay_config = config.relay;
     if (config.has_turn) relay_config.make_front = turn_server_.get_front_factory();

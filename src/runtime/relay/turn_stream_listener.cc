@@ -262,6 +262,7 @@ class TurnStreamListener::Implementation {
       if (stream.writing.size() + stream.waiting.get_byte_count() > kMaxBacklogSize * (is_media ? 1 : 2) ||
           (is_media && now - stream.write_start_time > kMaxWriteDuration)) {
         ++server_.uncounted_stream_drops;
+        if (deadline != kNever) server_.record_dropped_message(path, message);
         return;
       }
       if (stream.writing.empty() && stream.waiting.is_empty()) idle_streams.push_back(entry->second);
@@ -272,7 +273,8 @@ class TurnStreamListener::Implementation {
 
   void write_output(const StreamPointer& stream) {
     const Instant now = read_unslewed_clock();
-    server_.uncounted_stream_drops += stream->waiting.take_messages(now, stream->writing);
+    server_.uncounted_stream_drops += stream->waiting.take_messages(
+        now, stream->writing, [&](Bytes message) { server_.record_dropped_message(stream->path, message); });
     stream->write_start_time = stream->writing.empty() ? kNever : now;
     if (stream->writing.empty()) return;
     stream->visit_layer([&](auto& layer) {
