@@ -15,3 +15,4 @@ The peer's last check as the probe would be a duplicate, and could nominate a pa
 **Cost.** Up to 20 small packets and their answers in the first 2 s of a pause, about 3 a second with DTX, and 10 a second for 10 s to a client that has vanished.
 
 **What remains.** A cut of only the direction to the client is found at the peer's next check. The peer has `degraded` for the takeover, but its `quality` lacks the packets that never reached a relay.
+If the policy drains the standby that has taken over, it offers the client back to the unreachable relay every 4 s, with gaps of up to 1.6 s, as a model-run test found.

@@ -12,3 +12,6 @@ Naming the relays of the admission was rejected on paper, because it misses a se
 **Tests.** `TurnFailoverTest.IceRestartToAnotherPairOfRelays*`, which failed without the field, and `TurnCallerMonitorTest.GetNames*`. The tester's script gave no missed packet and no degraded event.
 
 **Cost.** About 4 bytes of such a credential. It needs new control nodes and relays, and a restart within 30 s of its first allocation.
+
+**Its tester** found a regression: the former relay stayed a second standby, and took the call when the new primary stopped, with a false gap of 17 s. Both old relays now end their sessions once the client has left, like a relay that stops.
+It also found that a relay never yielded to a successor that was drained within a second, and then reported `no_relay`. It now yields to any newer instance (`TurnFailoverTest.PrimaryYieldsTo*`).

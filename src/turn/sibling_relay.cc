@@ -65,8 +65,9 @@ std::optional<ServingNotice> SiblingRelay::receive_notice(const Packet& packet, 
   const Instant start_time = notice->uptime_ms ? worker_.now - *notice->uptime_ms * 1ms : kDistantPast;
   if (const RelayId sender = packet.header.route.front(); sender != id_) {
     if (notice->former_relay != worker_.shared.config.self.id || start_time <= serving_time) return std::nullopt;
-    // Without a check of the peer, the old standby does not take over when this relay stops.
-    send_notice_to(std::exchange(id_, sender), {});
+    // The old standby is replaced too.
+    send_notice_to(id_, {.former_relay = id_});
+    id_ = sender;
     replacement_time_ = kDistantPast;
   }
   notice_time_ = notice->kind == ServingNotice::Kind::kServing ? worker_.now : kDistantPast;

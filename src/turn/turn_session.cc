@@ -82,6 +82,7 @@ TurnAllocation& TurnSession::add_allocation(const NetworkPath& path, bool is_ipv
   // A restarted relay must not repeat all its ports, because a new port of the peer shows its ICE restart.
   if (next_allocation_index_ == 1) next_allocation_index_ += worker_.random() % kMaxAllocationsPerSession;
   release_time_ = leave_time_ = kNever;
+  is_replaced_ = false;
   return allocations_.emplace_back(*this, path, address, worker_.now);
 }
 
@@ -205,6 +206,7 @@ void TurnSession::handle_notice(ServingNotice notice) {
     return;
   }
   unanswered_check_time_ = kNever;
+  is_replaced_ |= notice.former_relay == worker_.shared.config.self.id;
   // A client that has moved may go on checking the pairs of this relay.
   const bool has_only_checks = has_successor() && worker_.now - data_time_ > kActivityTime;
   if (!notice.peer_relays.empty()) {
@@ -215,7 +217,7 @@ void TurnSession::handle_notice(ServingNotice notice) {
   if (state_ == State::kStandby) {
     peer_check_ = std::move(notice.peer_check);
     if (const auto check = decode_ice_message(peer_check_); check && notice.is_steered) pairs_.adopt_generation(*check);
-    if (notice.requests_takeover && (notice.is_stopping || !worker_.should_move_callers()))
+    if (notice.requests_takeover && !is_replaced_ && (notice.is_stopping || !worker_.should_move_callers()))
       next_state_ = State::kTakingOver;
     if (!is_probing_for_sibling()) {
       probe_response_time_ = kNever;
@@ -225,7 +227,8 @@ void TurnSession::handle_notice(ServingNotice notice) {
       }
     }
     probe_end_time_ = notice.is_client_unreachable ? worker_.now + kTakeoverTime : kDistantPast;
-  } else if (!notice.requests_takeover && !notice.is_client_unreachable && (!is_client_active || has_only_checks)) {
+  } else if ((has_successor() || (!notice.requests_takeover && !notice.is_client_unreachable)) &&
+             (!is_client_active || has_only_checks)) {
     next_state_ = State::kStandby;
   }
 }
@@ -408,7 +411,8 @@ std::optional<Instant> TurnSession::poll(ClientSink& sink) {
   if (caller_ == nullptr) return std::nullopt;
   detect_stall();
   poll_time_ = worker_.now;
-  if (allocations_.empty() || caller_->has_ended() || must_end_for_drain()) {
+  if (allocations_.empty() || caller_->has_ended() || must_end_for_drain() ||
+      (is_replaced_ && state_ == State::kStandby)) {
     if (end_session()) return std::nullopt;
     is_queued_ = false;
     return worker_.now + kUpdateInterval;

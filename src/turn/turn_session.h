@@ -119,6 +119,8 @@ class TurnSession final : ProxyCaller::Listener {
   std::optional<State> next_state_;
   Instant state_time_;
   bool has_served_ = false;
+  // The client has moved with a credential that does not name this relay. The session ends once it is a standby.
+  bool is_replaced_ = false;
   // From this time until its first payload, the client counts as attached to this relay. kNever if it does not.
   Instant ringing_time_ = kNever;
   // When this relay last resumed after a stall, or after a loss of contact in which the sibling may have taken over.

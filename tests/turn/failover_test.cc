@@ -193,6 +193,19 @@ TEST_F(TurnFailoverTest, PolicyMovesTheClientOnlyToARelayThatItDoesNotDrain) {
   expect_takeover();
 }
 
+TEST_F(TurnFailoverTest, PrimaryYieldsToASuccessorThatIsDrainedToo) {
+  const auto drain_relays = [&](const PolicyTarget& target) {
+    for (RelayId relay = 1; relay <= 4; ++relay)
+      mesh_.get_relay(relay).apply_control_update({.policy = TrafficPolicy{{{target, true}}}});
+  };
+  drain_relays({PolicyScope::kRelay, "relay-1"});
+  send_media(mesh_, {&primary_, &peer_}, 1s);
+  expect_takeover();
+  drain_relays({PolicyScope::kRegion, "a"});
+  send_media(mesh_, {&standby_, &peer_}, 15s);
+  EXPECT_EQ(take_sessions(1).at(0).session.end, SessionEnd::kMoved);
+}
+
 TEST_F(TurnFailoverTest, StandbyServesAClientThatIsCutOffFromItsPrimary) {
   send_media(mesh_, {&peer_}, 4s);
   is_check_answered(standby_, peer_.relayed_address);
@@ -267,7 +280,8 @@ TEST_F(TurnFailoverTest, IceRestartToAnotherPairOfRelaysIsRecordedAsAMoveAndDegr
   const CallQuality& record = report.ended_calls.at(0);
   EXPECT_EQ(record.session.end, SessionEnd::kMoved);
   EXPECT_EQ(record.counts.expected_packets, record.counts.on_time_packets);
-  // The old standby stays out of the call.
+  // Neither old relay can take the call again.
+  for (TurnTestClient* client : {&primary_, &standby_}) EXPECT_EQ(client->refresh_allocation(), kAllocationMismatch);
   mesh_.pause_relay(1, 1h);
   send_media(mesh_, {&successor, &peer_}, 2s);
   EXPECT_FALSE(has_arrived(standby_, peer_check_));
