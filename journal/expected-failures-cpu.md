@@ -18,3 +18,8 @@ The counts are simulated, on seeds 101 to 120, with 3ddf9e61 and the first form 
 
 A relay still exits when 262,144 commands wait for one thread. By a reading of their senders, those that cannot be dropped come at a few per second, so the thread must have stopped for hours.
 Merging them would keep a relay alive on which a share of the calls cannot attach, whereas its exit costs one failover and restarts the thread. It was left unchanged, and no fix was built.
+
+## Stalls during a shortage, measured again
+
+Seeds 6 to 8 of `stalls_during_a_cpu_shortage_hit_all_calls` passed after K925, by chance: of seeds 101 to 120, 4 failed before it and 3 after, with means of 65 and 67% whole calls (simulated).
+The expected failure now starts at seed 101. Seeds 104 and 109 are below its bound on audio, before (92.2 and 90.1%) and after (86.5 and 91.1%). No fix was tried.

@@ -34,7 +34,7 @@ priority limit below the one that overloaded it, reacts to one sample, and is no
 
 In the real case's layout, the worst flow from 10 s on had 96.3 to 99.9% before, and 98.9 to 100% after.
 On real processes the case first passed 2 of 3 runs, with worst flows of 99.9, 97.2 and 98.2%. A log of a further run showed the last cause above at the first overload too: with the video
-stopped, repair kept the loss at 50%, and the refutation then lasted for the whole run. Loss of over 32% now refutes a limit only at a much lower rate. The case then passed 3 of 3 runs, with 99.9, 99.1 and 99.7%.
+stopped, repair kept the loss at 50%, and the refutation then lasted for the whole run. Loss of over 32% now refutes a limit only at a much lower rate. The case then passed 4 of 4 runs, with 99.9, 99.1, 99.7 and 99.2%.
 
 ## What failed
 
