@@ -20,4 +20,6 @@ so there such a call has four TLS dials for each IP family after its close; UDP 
 
 The kernel can still send such a reset after an aborted stream, a longer outage or an exit, unless the host sets `fwmark_reflect`.
 
+On a loaded host, the original case counted 6 such packets among its 4 calls in 4 of 7 runs, and none in the others. They were not traced, so resets are only the likely cause.
+
 **Tests.** `ConfiguredSocketTest`.

@@ -11,14 +11,14 @@ inline constexpr Duration kAssumedAudioInterval = 20ms;
 class AudioGapMeter {
  public:
   // The first contact with a sending instance, whose newest packet is index.
-  void start_instance(Instant now, Instant send_time, PacketIndex index) { last_ = {now, send_time, index}; }
+  void start_instance(Instant now, Instant send_time, PacketIndex index) { last_ = {now, send_time, index, true}; }
 
   void record_delivery(Instant now, Instant send_time, PacketIndex index) {
-    if (!last_) return start_instance(now, send_time, index);
+    if (!last_) last_ = {now, send_time, index};
     const Duration send_span = send_time - last_->send_time;
     const int64_t packet_count = index - last_->index;
     record_gap(now - last_->time - (packet_count > 0 ? get_pause(send_span, packet_count) : 0us));
-    packet_count == 1 ? record_successive_packet(send_span) : discard_batch();
+    packet_count == 1 && !last_->is_contact ? record_successive_packet(send_span) : discard_batch();
     last_ = packet_count > 0 ? Delivery{now, send_time, index} : Delivery{now, last_->send_time, last_->index};
   }
 
@@ -41,6 +41,8 @@ class AudioGapMeter {
     Instant time;
     Instant send_time;
     PacketIndex index;
+    // It is no packet, so the time until the first one is no pause.
+    bool is_contact = false;
   };
 
   // Above the longest audio frame, 120 ms.

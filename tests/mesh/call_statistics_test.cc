@@ -351,7 +351,11 @@ TEST(SuspendedSenderTest, CausesNoBadWindowIfAllItsAudioArrives) {
 TEST(SuspendedSenderTest, LossJustBeforeTheSuspensionMakesAtMostTwoWindowsBad) {
   MemoryMesh mesh{{{}, {}}};
   const auto [sender, receiver] = mesh.add_call(5);
-  mesh.run_for(5s);
+  // The time before the first packet is no pause.
+  const auto payload_sizes = std::exchange(sender.payload_sizes, {});
+  mesh.run_for(1500ms);
+  sender.payload_sizes = payload_sizes;
+  mesh.run_for(3500ms);
   mesh.block_address(sender.address, 600ms);
   std::unique_ptr<Client> suspended_client = std::move(sender.client);
   mesh.run_for(22s);
