@@ -33,24 +33,31 @@ void expect_within_bounds(const std::string& name, const Json& report) {
   EXPECT_LE(report["violations"]["late"].get<int64_t>(), bounds.get_integer("max_late_count", 0, INT32_MAX, 0));
 }
 
+// Checks the run against its bounds. Returns its first breach, or an empty string.
+std::string play_within_bounds(const std::filesystem::path& path, uint64_t seed) {
+  const std::string seed_text = "seed " + std::to_string(seed);
+  SCOPED_TRACE(seed_text);
+  Simulation simulation(load_scenario(path, seed), 1);
+  const Json report = simulation.finish_run();
+  expect_within_bounds(path.stem(), report);
+  std::string first_failure;
+  for (const BrokenPromise& breach :
+       find_broken_promises(simulation.get_scenario(), simulation.get_plan(), simulation.get_record(), report)) {
+    EXPECT_TRUE(is_expected_breach(path, breach.kind)) << breach.kind << ": " << breach.details;
+    if (first_failure.empty()) first_failure = ", " + seed_text + ": " + breach.details;
+  }
+  return first_failure;
+}
+
 // Plays at least min_seed_count seeds, and then stops once one has shown the issue.
 void expect_failure(const std::filesystem::path& path, uint64_t first_seed, uint64_t min_seed_count,
                     uint64_t max_seed_count) {
-  const std::string name = path.stem();
   std::string first_failure;
   for (uint64_t index = 0; index < (first_failure.empty() ? max_seed_count : min_seed_count); ++index) {
-    const std::string seed_text = "seed " + std::to_string(first_seed + index);
-    SCOPED_TRACE(seed_text);
-    Simulation simulation(load_scenario(path, first_seed + index), 1);
-    const Json report = simulation.finish_run();
-    expect_within_bounds(name, report);
-    for (const BrokenPromise& breach :
-         find_broken_promises(simulation.get_scenario(), simulation.get_plan(), simulation.get_record(), report)) {
-      ASSERT_TRUE(is_expected_breach(path, breach.kind)) << breach.kind << ": " << breach.details;
-      if (first_failure.empty()) first_failure = ", " + seed_text + ": " + breach.details;
-    }
+    const std::string failure = play_within_bounds(path, first_seed + index);
+    if (first_failure.empty()) first_failure = failure;
   }
-  report_expected_failure(!first_failure.empty(), name + first_failure);
+  report_expected_failure(!first_failure.empty(), path.stem().string() + first_failure);
 }
 
 using KnownIssue = testing::TestWithParam<std::filesystem::path>;
@@ -79,6 +86,36 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple(
             "tests/simulated_system/failover_scenarios/move_from_a_lossy_path_to_a_narrow_one_loses_no_audio.toml", 19,
             150)),
+    [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });
+
+// The seeds of a former expected failure keep their bounds, which cover more than its regression test. The parameters
+// are the scenario, the first seed and the number of seeds.
+using FormerIssue = SeedDependentScenario;
+
+TEST_P(FormerIssue, StaysWithinItsBounds) {
+  const auto& [path, first_seed, seed_count] = GetParam();
+  for (uint64_t index = 0; index < seed_count; ++index) play_within_bounds(kSourceDirectory / path, first_seed + index);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Scenarios, FormerIssue,
+    testing::Values(
+        std::tuple("tests/independent/reproductions/call_burst_overloads_relay_cpu.toml", 12, 3),
+        std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml", 11, 3),
+        std::tuple("tests/independent/reproductions/trunk_beside_tcp.toml", 7, 5),
+        std::tuple(
+            "tests/simulated_system/failover_scenarios/unconfirmed_copies_end_early_behind_a_shedding_trunk.toml", 2,
+            8),
+        std::tuple("tests/simulated_system/failover_scenarios/false_alarms_on_a_long_trunk_beside_a_black_hole.toml", 1,
+                   3),
+        std::tuple(
+            "tests/simulated_system/failover_scenarios/region_crash_with_a_narrow_link_from_the_nearest_standby.toml",
+            1, 3),
+        std::tuple("tests/simulated_system/failover_scenarios/black_holes_behind_access_queues.toml", 77002779, 3),
+        std::tuple("tests/known_issues/former_scenarios/short_cuts_behind_a_policer.toml", 1, 3),
+        std::tuple("tests/known_issues/former_scenarios/standing_queue_silences_a_downlink.toml", 1, 3),
+        std::tuple("tests/known_issues/scenarios/audio_overload_hits_old_calls.toml", 1, 3),
+        std::tuple("tests/known_issues/scenarios/stalls_during_a_cpu_shortage_hit_all_calls.toml", 6, 3)),
     [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });
 
 }  // namespace

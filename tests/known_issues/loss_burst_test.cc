@@ -16,6 +16,16 @@ double measure_mean(std::string_view text, const std::string& pointer, uint64_t 
   return sum / static_cast<double>(seed_count);
 }
 
+// The whole run. LossyAccessLink.BurstsOfLossDoNotLimitVideo has a stricter bound for the time after the start.
+TEST(LossBursts, LeaveMostVideoOfAnAccessLink) {
+  constexpr std::string_view kScenario = R"(duration_s = 25
+regions = [{ name = "a" }, { name = "b" }]
+links = [{ between = ["a", "b"], delay_ms = 20 }]
+calls = [{ count = 2, name = "main", from = "a", to = "b", video_kbit_s = [300], access = { delay_ms = 15, loss_percent = 15, burst_ms = 40 } }]
+)";
+  EXPECT_GE(measure_mean(kScenario, "/video0/on_time_percent", 8), 65);
+}
+
 // K866. The layer takes 89% of the link, which is all that media may use.
 TEST(LossBursts, DoNotStopALayerThatBarelyFitsAShortQueue) {
   constexpr std::string_view kScenario = R"(duration_s = 25
