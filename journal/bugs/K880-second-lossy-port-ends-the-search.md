@@ -19,3 +19,5 @@ left 2 of 24 seeds failing, because 45% of loss looks like a narrow link for a m
 
 **A later seed.** On seed 8005 the link looked narrow, so the new port got a hello every 2 s, and its handshake took 14 s at 45% of loss each way. Above 30% of loss, that dial is no longer
 in the background. None of 18 seeds from 8001 fails. Behind the policer above, 8.2% of the audio is missed, against 8.0 (nine seeds).
+
+[K892](K892-port-trials-overload-a-limit.md) has since limited the further ports to callers without another relay.

@@ -75,6 +75,33 @@ INSTANTIATE_TEST_SUITE_P(FailoverRegression, SecondFaultScenario,
                          testing::Values("callers_without_a_home_relay_suspend_video_behind_a_policer"),
                          [](const auto& info) { return info.param; });
 
+// K892. The standbys share the loss, so no other port avoids it.
+TEST(FailoverRegression, TrialsOfPortsDoNotOverloadALossyPolicer) {
+  constexpr int kSeedCount = 6;
+  constexpr std::string_view kScenario = R"(duration_s = 25
+mesh = { control_nodes = 1 }
+regions = [
+  { name = "a", relays = 2 },
+  { name = "b", relays = 2 },
+]
+links = [
+  { between = ["a", "b"], delay_ms = 15 },
+]
+calls = [
+  { name = "m", count = 6, from = "a", to = "b", access = { delay_ms = 10 } },
+]
+events = [
+  { at_s = 3, action = "set_access", group = "m", percent = 50, loss_percent = 30, capacity_mbit_s = 0.5, queue_ms = 0 },
+]
+)";
+  double mean_bad_percent = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    const Scenario scenario = parse_scenario(fmt::format("seed = {}\n{}", seed, kScenario), "test.toml");
+    mean_bad_percent += Simulation(scenario, 1).finish_run()["audio"]["bad_window_percent"].get<double>() / kSeedCount;
+  }
+  EXPECT_LT(mean_bad_percent, 4);
+}
+
 TEST(FailoverRegression, CallerLeavesItsRegionsOnlyRelayOnceWhenItDrains) {
   const Scenario scenario = parse_scenario(R"(duration_s = 10
 regions = [{ name = "a", relays = 1 }, { name = "b", relays = 2 }]

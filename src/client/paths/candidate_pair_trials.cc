@@ -26,7 +26,6 @@ constexpr Duration kMaxUnqueuedDelay = 300ms;
 constexpr Duration kDelayTolerance = 20ms;
 // If one member in four of an ECMP group is lossy, this many further ports all take it once in 1,000 searches.
 constexpr int kMaxLossyPortCount = 5;
-constexpr Duration kPolicerDetectionTime = 3s;
 
 // Whether the limit that other has met may not apply to path, although they share a network.
 bool may_avoid_limit(const AccessPath& path, const AccessPath& other) {
@@ -100,12 +99,13 @@ void CandidatePairTable::update_port_demand() {
   if (now_ - lossy_ports_.rejection_time > kPairTimeouts.max_backoff) lossy_ports_.count = 0;
   const bool is_carrier_clear =
       !conditions_.is_carrier_congested && now_ >= find_or_add_carrier(current.carrier).validator.get_retry_time();
-  // The trials would add to the loss of a policer, which the rate controller has found after kPolicerDetectionTime.
-  // The callers of a region share the one before a remote relay.
-  const bool is_policer_unlikely =
-      !current.is_remote &&
-      (lossy_ports_.count > 0 || (!conditions_.is_narrow && now_ - impairment_start_time_ > kPolicerDetectionTime));
-  const bool has_untested_ports = is_carrier_clear || (is_policer_unlikely && lossy_ports_.count < kMaxLossyPortCount);
+  // The link to another relay takes another member too, and the trials would add to the loss of a limit that it shares.
+  const bool has_other_relay = std::ranges::any_of(paths_, [&](const AccessPath* path) {
+    return path->relay != current.relay && path->carrier == current.carrier && path->has_link();
+  });
+  // The callers of a region share the bottleneck before a remote relay.
+  const bool has_only_ports = !has_other_relay && !current.is_remote && lossy_ports_.count < kMaxLossyPortCount;
+  const bool has_untested_ports = is_carrier_clear || has_only_ports;
   needs_port_ = needs_alternatives_ && conditions_.has_room_for_duplicates && current.queue_delay < kMaxJitter / 2 &&
                 current.get_loss_fraction() > kHighLossFraction && has_untested_ports;
   if (!needs_port_) return;
