@@ -72,6 +72,8 @@ A trunk that was younger than eight exchanges missed a standstill after a reboot
 Before that last change, 6 of 15,000 new cases had a false bound, where the earlier code has about 26. By their histories, three of the others are a standstill that undoes a route change with the same round trip.
 That has the timestamps of the returning route (`UndecidableStandstillTest`), and covering it would cost every such route its shift for an hour. Two are standstills of 20 ms, which are within the tolerances of two measurements.
 
+With all changes, 3 of 30,000 new cases have a false bound: seeds 1007054 (1.4 ms), 1012440 (3 ms) and 1018538 (35 ms). They were not traced. 20,400 new cases with moves of callers' clocks have none.
+
 The cost: more route changes that keep the round trip count as a standstill. 41 of 2,400 cases with true clocks end without credit for that, against 35.
 
 Widening all trunks of a relay by the standstill that one had proven was tried and made it worse, with 80 false bounds in 2,400 cases against 29.

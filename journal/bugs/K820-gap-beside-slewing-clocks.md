@@ -10,7 +10,7 @@ The test is tests/known_issues/scenarios/call_stays_on_a_slow_path_beside_slewin
 ## The trace
 
 The clocks are not the cause. The trunks into the region have 90 ms of jitter, and their controller infers a capacity of 0.2 to 0.4 Mbit/s, although they have no cap. The fast trunk then counts as full, and the ingress keeps some
-flows on routes of over 400 ms. The scenario now fails on 5 of 72 seeds.
+flows on routes of over 400 ms. The scenario now fails on 5 of 72 seeds, which change with any timing. Its expected failure passes on its three seeds; the longest gap of the others, 9.7 s, exceeds that test's bound.
 
 After the reboot, the slow trunks advertised half of their round trip, 220 ms in place of about 400. Advertising the longer delay by the wall clocks even without credit corrected that figure, but the flows still took those routes:
 5 of 48 seeds failed against 4, so it was not kept. Left to try: tell that jitter from a queue, or move no audio to a route that misses its deadline.
