@@ -18,3 +18,5 @@ Found by `search-faults` (seeds 990007317 and 996001539) and by a model-run swee
 
 **What failed.** A redial of a black hole counts as valid until an echo probe is due. Treating it as a black hole from the start changed nothing on 24 runs, and was dropped.
 The scenario of 996001539 still breaches on about half of its other seeds.
+
+**A later repair.** The search on a full link also started when the caller's own link was the narrow one. `NarrowLinkMessageTest` then had 27 bad windows against a bound of 16. A caller whose last mile is known to be narrow no longer starts it.

@@ -34,7 +34,8 @@ void RecoveryMonitor::run_maintenance() {
     if (get_conditions().is_route_narrow) narrow_route_time_ = now;
     lacks_route = !service.has_route;
     track_access(*primary);
-    track_full_link(primary->get_path());
+    // A last mile that was narrow before explains the full link, and has no room for the hellos of a search.
+    if (!primary->get_last_mile().is_narrow()) track_full_link(primary->get_path());
   }
   const PeerReport& report = peer_.get_report();
   const bool is_unheard = peer_.is_report_fresh() && report.peer_silent && peer_.is_call_settled();
