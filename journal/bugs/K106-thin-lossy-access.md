@@ -137,10 +137,12 @@ Until the capacity is known, a standing queue of 40 ms holds the redundancy of a
 **What failed.** The same behind a policer (89 to 83%), and the least ratio on a link without room for it (89 to 60% on 90 kbit/s). Dropping retransmissions that the added delay makes late,
 fewer bare acknowledgements, and rates from only the datagrams that waited gained nothing beyond noise. Rates from the few gaps of an overflow cost calls on a shared link 1.3 points.
 
-[K912](K912-parity-overflows-a-narrow-link.md) has since narrowed this fix and removed the rate from gaps. The first three rows now have 98.3; 99.2, 97.0; 98.3 and 98.8; 99.6, and the last 88.4.
+[K912](K912-parity-overflows-a-narrow-link.md) has since narrowed this fix and removed the rate from gaps and the rule for severe loss. The first three rows now have 98.3; 99.2, 97.0; 98.3 and 98.8; 99.6, and the last 88.4.
 [K913](K913-tls-trial-overflows-a-narrow-link.md) is a further cause of the original case.
 
 **Open.** `thin_lossy_access` stays an expected failure. Given the true capacity, no pulses and the best of five settings, parity reached 94.2% on such a link. The median packet arrives after about 200 ms, and the proof of the deadline
 discards from about 295 ms, so parity has four datagrams, with room for half a symbol each.
 
 The expected failure of `SpeechPauseTest` passes on 20 of 20 seeds, with worst flows of 99.4% or more, and is now a regression test. Which change cured it was not traced.
+
+On real processes the original case still fails. In one run each, its worst window rose from 24 to 76%, and its longest gap fell from 1.17 to 0.24 s.

@@ -53,21 +53,24 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 `TlsSearchTest.IsNotPreventedByLongStallsOfALossyLink` is the expected failure for a partition at 10% loss. It models that loss as consecutive stalls of 500 ms, and has no audio 2 to 4 s after the partition.
 
-## Repeated hellos (second fix, in part)
+## Repeated hellos (tried, and undone)
 
 All figures are simulated. A log of each datagram showed that a search's hellos took 140 to 200 kbit/s during the outage. Their slower pace needed a known capacity, and a link that has
-narrowed while it still holds the audio has none. While nothing arrives on a network, dials of other relays now repeat after 480 ms, and at the usual pace as soon as any relay is heard.
+narrowed while it still holds the audio has none. While nothing arrives on a network, the attempt repeated dials of other relays after 480 ms, and at the usual pace as soon as any relay is heard.
 
 | Mean of the longest gap, ms; seeds over 1 s, of 8 | Before | After |
 |---|---|---|
 | `short_outage_of_a_very_narrow_access_link` | 1,160; 6 | 900; 2 |
 | The same for both callers | 1,690; 8 | 960; 4 |
 
-Those figures are with 560 ms; 320 ms gave 940 and 1,070. `AccessLinkTest.SearchDoesNotFillTheQueueOfALinkThatIsDown` bounds the mean.
+Those figures are with 560 ms; 320 ms gave 940 and 1,070.
 
 No gain came from dropping retransmissions that the first feedback's queue makes late, or from dropping late audio behind 150 ms of queue in place of 300.
 The remaining gaps come from the peer's duplicates through a standby, which the downlink takes for other traffic. If the SDK may use TLS, the end of the outage also completes
 a TLS dial to each searched relay and one from a new port, whose replay adds to the old link's retransmissions: both callers on 170 kbit/s then have gaps of 1.7 s.
 
-That first form delayed a failover: when all of a caller's relays crash, nothing arrives either, and `lost_first_datagram_of_a_session_*` had a gap of 1.5 s. The first three hellos of a dial are now exempt.
+That first form delayed a failover: when all of a caller's relays crash, nothing arrives either, and `lost_first_datagram_of_a_session_*` had a gap of 1.5 s. The first three hellos of a dial were then exempt.
 The first row then has 930 ms and 1 of 6 seeds, and the second 1,380 ms and 4 of 6.
+
+A model-run test on real processes found the same delay at 8% of access loss. Even with the exemption, 2% of the dials lose three hellos at 15% (calculated), and such a search exceeds a second.
+That is worse than the gap which it shortens, so the change was undone. Not tried: one budget for the repeats of all dials, which would leave a search of few relays fast.

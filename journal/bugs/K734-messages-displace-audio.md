@@ -22,3 +22,7 @@ On 14 links of 84 to 97 kbit/s, bad windows fell from 43 to 11 of 336 (virtual t
 Admission still reserves nothing for messages.
 
 **Tests.** `NarrowLinkMessageTest`, `MessageChannelTest.LargestMessageIsFastAfterAnOutage` and `MessageChannelTest.JitterDoesNotHoldTheRateAtItsMinimum`.
+
+**Audio dropped behind a short queue.** Changes of timing elsewhere raised the bad windows of that test to 20 to 27 of 336, against its bound of 16. A link whose estimate was just below the audio's rate
+dropped audio from 20 ms of queue on, although the link held it. From 80% of that rate, and without random loss, it now waits for 100 ms, which gives 8 (virtual time). 60 ms on every link gave 5, but lowered the audio
+on 70 kbit/s with a long path from 45 to 33%. The fix costs that link 2.6 points, and raises its longest gap over 12 seeds from 1.9 to 5.9 s (simulated).

@@ -22,5 +22,6 @@ Beyond 20% of loss the link repairs as before.
 It was removed, which costs the thin links up to 0.4 points: that case has 89.6%, against 67.9% with it and 87.2% before it. Using it only behind 100 ms of queue or less gave 82%.
 `LossyAccessLink.LongQueueOfAFullLinkDrains` covers it.
 
-**Open.** Without that estimate, the original case has 89% over 4 seeds and the second row 96.2%. In the original case one flow had 21% and gaps of 2.4 s, against 86% or more and 0.35 s before.
-It changed its route 27 times, also to remote relays, while its links shed nothing. Such flows remain with the changes of K106, K910 and K911 switched off, and were not attributed.
+**A third part was undone.** Taking a queue with severe loss for the link's own lowered the audio of K834's scenario from 77 to 64%, and `thin_lossy_access` keeps 88.2% without it.
+
+**Open.** The original case has 92.7% over 8 seeds, against 93.4% before K106's fix, and the second row about 96%, against 97.6%.

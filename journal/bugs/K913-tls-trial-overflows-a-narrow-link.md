@@ -5,7 +5,7 @@
 **Cause.** A degraded call with over 12% of loss dials its relay over TLS. TCP hides the loss, so that path gets a trial, whose duplicates are exempt from the network's budget.
 They overflowed the queue, and the downlink, which does not see them, measured a capacity of 40 to 80 kbit/s and shed audio.
 
-**Fix.** A link whose own queue has shown within 5 s that it holds the audio, and little more, dials no TLS for its loss. A policer or a capacity below the audio still gets the trial, and so does an outage.
+**Fix.** A link whose own queue has shown within 5 s that it holds the audio, and little more, dials no TLS for its loss. So does one whose queue has yet to measure a capacity, which gained 2 points at the fall. A policer or a capacity below the audio still gets the trial, and so does an outage.
 
 | Simulated with TLS, 12% of loss: audio, % | Before | After, with K912's fix |
 |---|---|---|

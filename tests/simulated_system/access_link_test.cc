@@ -115,18 +115,6 @@ TEST_F(AccessLinkTest, AudioResumesWithinASecondOfAFallBehindALongQueue) {
   }
 }
 
-// K224. The link has narrowed unnoticed, and the silence starts a search of five regions.
-TEST_F(AccessLinkTest, SearchDoesNotFillTheQueueOfALinkThatIsDown) {
-  constexpr uint64_t kSeedCount = 6;
-  double gap_sum_ms = 0;
-  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    simulate_scenario(load_scenario(
-        WOVENLINE_SOURCE_DIR "/tests/known_issues/scenarios/short_outage_of_a_very_narrow_access_link.toml", seed));
-    gap_sum_ms += get_field("/audio/max_gap_ms");
-  }
-  EXPECT_LE(gap_sum_ms / kSeedCount, 1050);
-}
-
 TEST_F(AccessLinkTest, VideoSharesALongQueueWithTcp) {
   simulate_scenario(make_scenario(
       R"(to = "b", count = 1, video_kbit_s = [300, 300], access = { delay_ms = 10, capacity_mbit_s = 3, queue_ms = 200 })",

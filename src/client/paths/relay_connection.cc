@@ -12,10 +12,6 @@ constexpr Duration kSuspectHeartbeatLifetime = 100ms;
 // a row fail once in 2,000 dials. Later ones back off.
 constexpr Duration kMinHelloInterval = 80ms;
 constexpr int kFastHelloCount = 6;
-// The ten dials of a search then take 30 kbit/s. The first hellos are exempt, since all relays of the caller may have
-// failed, and the only reachable one lie behind a lossy link.
-constexpr int kFastStalledHelloCount = 3;
-constexpr Duration kStalledHelloInterval = 480ms;
 constexpr int kFastDormantHelloCount = 4;
 // The first heartbeats come quickly, because the least delayed of several samples gives the clock bound.
 constexpr uint32_t kFastHeartbeatCount = 5;
@@ -370,19 +366,11 @@ Instant RelayConnection::poll(DatagramSink& sink) {
 }
 
 void RelayConnection::send_hello(DatagramSink& sink) {
-  // The link may be down behind a queue that the repeats of a search would fill. They resume once any relay is heard.
-  if (!primary_ && !uses_tls() && hello_count_ >= kFastStalledHelloCount &&
-      context_.now - hello_time_ < kStalledHelloInterval &&
-      get_last_mile().get_state(context_.now) == LastMileState::kStalled) {
-    next_hello_time_ = context_.now + kMinHelloInterval / 2;
-    return;
-  }
   dial_.set_credential(context_.ticket.sealed_grant);
   const ByteVector hello = dial_.build_hello(context_.now);
   sink.send_datagram(address_, hello);
   unreported_hello_bytes_ += hello.size() + address_.remote.ip.get_header_size();
   ++hello_count_;
-  hello_time_ = context_.now;
   // The repeated hellos of a search alone would fill a narrow link, or the queue of a stalled radio.
   const bool lacks_room =
       !primary_ && (get_last_mile().is_narrow() || network_.silence.get_usual_silence(context_.now) > kMinStallSilence);

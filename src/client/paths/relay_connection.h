@@ -123,7 +123,6 @@ class RelayConnection final : private MessageHandler {
   bool primary_ = false;
   Instant outage_start_time_;
   HandshakeInitiator dial_;
-  Instant hello_time_ = kDistantPast;
   Instant next_hello_time_;
   int hello_count_ = 0;
   std::optional<RejectReason> rejection_;

@@ -38,6 +38,10 @@ constexpr Duration kMinBatchingDelay = 120ms;
 constexpr Duration kMinDrainedDelay = 20ms;
 constexpr double kAudioDrainGain = 0.8;
 constexpr Duration kMaxAudioBacklog = 35ms;
+// From this share of the audio's rate on, batching or the error of the capacity may cover the rest, so it takes a
+// longer queue to drop audio. A lossy link needs that time for its repair.
+constexpr double kMinUncertainShare = 0.8;
+constexpr Duration kMinUncertainDrainedDelay = 100ms;
 // Behind a measured queue of this length, what would be late is not sent. The margin is for the jitter and the
 // transmission on both callers' links, and the error of the prediction.
 constexpr Duration kMinLateDelay = 300ms;
@@ -108,7 +112,8 @@ void limit_audio(const PacingInputs& inputs, DataRate capacity, RateDecision& de
   decision.batch_delay = decision.control_interval = kAudioBatchDelay;
   // A backlog that never drains would make every packet late.
   decision.max_audio_backlog_bytes = capacity.get_bytes_in(3 * kAudioBatchDelay);
-  if (capacity >= audio_rate || delay < kMinDrainedDelay) return;
+  const bool may_hold_audio = capacity >= audio_rate * kMinUncertainShare && !inputs.history.has_unqueued_loss();
+  if (capacity >= audio_rate || delay < (may_hold_audio ? kMinUncertainDrainedDelay : kMinDrainedDelay)) return;
   decision.rate = capacity * kAudioDrainGain;
   decision.audio_lead_bytes = 0;
   decision.burst_bytes = decision.max_audio_backlog_bytes = decision.rate.get_bytes_in(kMaxAudioBacklog);

@@ -171,6 +171,8 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, RateDecision& decisio
   if (last_mile_->is_narrow() && !controller.is_policed(now) &&
       controller.get_proven_rate() > demand.essential_rate * kMinNarrowQueueGain)
     last_mile_->narrow_queue_time_ = now;
+  if (!controller.get_capacity() && !controller.has_cross_traffic() && history_.get_queue_delay() > kMinReductionDelay)
+    last_mile_->unmeasured_queue_time_ = now;
   decision.external_bytes = std::exchange(last_mile_->external_bytes_, 0);
   history_.record_external_bytes(now, decision.external_bytes);
 

@@ -22,6 +22,8 @@ constexpr double kOverloadedRecoveryBurstBytes = 400;
 constexpr double kMinSecondFlowShare = 0.85;
 // The estimate dips whenever other links add to the queue.
 constexpr Duration kNarrowQueueMemory = 5s;
+// Until the queue has measured a capacity.
+constexpr Duration kUnmeasuredQueueMemory = 1s;
 
 }  // namespace
 
@@ -29,7 +31,9 @@ bool LastMile::is_narrow() const { return get_capacity() && get_spare_rate() < k
 
 bool LastMile::is_minimal() const { return get_capacity() && get_spare_rate() < essential_rate_ * kMinSecondFlowShare; }
 
-bool LastMile::has_narrow_queue(Instant now) const { return now - narrow_queue_time_ < kNarrowQueueMemory; }
+bool LastMile::has_narrow_queue(Instant now) const {
+  return now - narrow_queue_time_ < kNarrowQueueMemory || now - unmeasured_queue_time_ < kUnmeasuredQueueMemory;
+}
 
 LastMileState LastMile::get_state(Instant now) const {
   if (is_feedback_overdue_ && now - last_receive_time_ >= kMinStallDuration) return LastMileState::kStalled;

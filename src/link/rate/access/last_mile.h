@@ -31,7 +31,7 @@ class LastMile {
   bool is_narrow() const;
   // Whether it is known not to hold the audio twice.
   bool is_minimal() const;
-  // Whether its own queue has recently shown that it holds the audio and little more.
+  // Whether its own queue has recently shown that it holds the audio and little more, or may be about to.
   bool has_narrow_queue(Instant now) const;
   // The standing queue of the sending direction.
   Duration get_queue_delay() const { return queue_delay_; }
@@ -52,6 +52,7 @@ class LastMile {
   Duration queue_delay_{};
   Instant last_receive_time_ = kDistantPast;
   Instant narrow_queue_time_ = kDistantPast;
+  Instant unmeasured_queue_time_ = kDistantPast;
   size_t external_bytes_ = 0;
   bool is_feedback_overdue_ = false;
   TokenBucket recovery_bucket_;

@@ -16,7 +16,6 @@ constexpr Duration kLongQueueDelay = 40ms;
 // Only a queue this long, or one that loses this much, shows that audio alone exceeds the capacity.
 constexpr Duration kMinAudioOverloadDelay = 150ms;
 constexpr double kMinOverflowLoss = 0.08;
-constexpr double kMinSevereLoss = 0.3;
 constexpr Duration kGrowthMemory = 3s;
 // The times in which the score of cross traffic rises to 1, and falls to 0 with and without an own queue.
 constexpr Duration kScoreRiseTime = 400ms;
@@ -61,10 +60,7 @@ std::optional<DataRate> QueueClassifier::classify_span(const AccessMeasurement& 
 
   const bool is_underused =
       span.send_rate < std::min(capacity * kMaxUnderusedShare, measurement.demand.get_protected_audio_rate() * 2);
-  // Such loss leaves too few consecutive datagrams for a share, and would have ended the queue of TCP.
-  const bool has_severe_loss = span.loss_fraction > random_loss_fraction + kMinSevereLoss;
-  const bool may_be_own =
-      is_own || has_severe_loss || delay >= kMaxUnderusedDelay || (!is_underused && !suspects_cross_traffic());
+  const bool may_be_own = is_own || delay >= kMaxUnderusedDelay || (!is_underused && !suspects_cross_traffic());
   const bool is_long = delay > kLongQueueDelay;
   const bool overflows = is_long && has_recent_queue(now) && has_excess_loss;
   if (!may_be_own || !(span.is_growing || overflows || (is_long && is_own))) {
