@@ -146,3 +146,5 @@ discards from about 295 ms, so parity has four datagrams, with room for half a s
 The expected failure of `SpeechPauseTest` passes on 20 of 20 seeds, with worst flows of 99.4% or more, and is now a regression test. Which change cured it was not traced.
 
 On real processes the original case still fails. In one run each, its worst window rose from 24 to 76%, and its longest gap fell from 1.17 to 0.24 s.
+
+A second real run, after the later changes of K912, had a worst window of 40% and a gap of 1.09 s.

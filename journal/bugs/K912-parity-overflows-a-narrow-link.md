@@ -25,3 +25,6 @@ It was removed, which costs the thin links up to 0.4 points: that case has 89.6%
 **A third part was undone.** Taking a queue with severe loss for the link's own lowered the audio of K834's scenario from 77 to 64%, and `thin_lossy_access` keeps 88.2% without it.
 
 **Open.** The original case has 92.7% over 8 seeds, against 93.4% before K106's fix, and the second row about 96%, against 97.6%.
+
+**Beside a download.** Without the rate from gaps, a brief verdict of an own queue lowered the capacity below the audio, and `long_downloads_outlast_the_clock_samples` exceeded its bound with a gap of 624 ms.
+While other traffic is suspected, the capacity now stays above the audio's rate. The mean of the longest gaps fell from 370 to 266 ms on 6 seeds.

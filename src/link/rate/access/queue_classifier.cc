@@ -70,7 +70,9 @@ std::optional<DataRate> QueueClassifier::classify_span(const AccessMeasurement& 
   }
   source_ = Source::kOwnTraffic;
   own_queue_time_ = now;
-  if (overflows || (is_long && is_own) || delay > kMinAudioOverloadDelay) return span.throughput;
+  // Beside other traffic, dropped audio would only leave its share to that traffic.
+  if (!suspects_cross_traffic() && (overflows || (is_long && is_own) || delay > kMinAudioOverloadDelay))
+    return span.throughput;
   return std::max(span.throughput, std::min(measurement.demand.speech_rate * kAudioHeadroom, capacity));
 }
 
