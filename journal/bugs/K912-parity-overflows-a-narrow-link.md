@@ -28,3 +28,5 @@ It was removed, which costs the thin links up to 0.4 points: that case has 89.6%
 
 **Beside a download.** Without the rate from gaps, a brief verdict of an own queue lowered the capacity below the audio, and `long_downloads_outlast_the_clock_samples` exceeded its bound with a gap of 624 ms.
 While other traffic is suspected, the capacity now stays above the audio's rate. The mean of the longest gaps fell from 370 to 266 ms on 6 seeds.
+
+**Limits of tests.** Undoing these parts lowered three limits that had been set with K106's fix: those of `ParityRepairsAudioOnALinkWithoutRoomForCopies` from 98.3 to 98 and from 98 to 97.5, and the bound of `thin_lossy_access` from 87.7 to 84.6. Before K106's fix that bound was 78.8, and the other test did not exist.
