@@ -39,3 +39,38 @@ Three alternating runs of 219f7c06 and 9c9fefc1 on an otherwise idle 32-core EPY
 | Admission at 8,000 calls/s among 1.5 million, median in ms (`bench/admission/run.sh build --nodes 3 --sustained_seconds 4 --event_seconds 0`) | 6.1 (6.0 to 6.2) | 6.9 (5.9 to 7.2) |
 | Cores of the leading control node in that run | 1.68 (1.61 to 1.69) | 1.85 (1.75 to 1.89) |
 | Cores of a follower | 0.84 (0.82 to 0.86) | 1.05 (0.98 to 1.09) |
+
+# Checks of the fixes K870 to K967
+
+Simulated at f50fd284, beside 219f7c06 on the same new seeds. Three later commits changed narrow access links.
+
+| Check | 219f7c06 | Now |
+|---|---|---|
+| 157 regression scenarios on seeds 850001 to 850006: failing seeds | 42, of which 12 are those of two new scenarios | 12; no scenario has three more |
+| `search-faults`, 400 seeds from 851000001: plain, `--clock-faults`, `--unreported-clock-faults`, `--cpu-faults` | 0, 2, 3, 2 | 0, 3, 3, 1 |
+| `--many-workers --cpu-faults`, 60 seeds | 2 | 1 |
+| Scorecard, 20 cases a family from 853001: breaches; bad windows | 0; 0.72% | 0; 0.85% |
+| Its bad windows in `access_fall`, `mobile_failover` and `herd` | 4.6, 0.16, 0.05% | 5.4, 0.61, 0.23% |
+| `world_mobile`, seeds 8531 and 8532: bad windows; longest gap | 0.03, 0.05%; 335 ms | 0.05, 0.06%; 635 ms |
+| `herding_cut`, the same seeds | 0.119, 0.088% | 0.110, 0.085% |
+| `cpu_faults`, seed 8531 | 9.1% | 9.1% |
+| `cpu_overload`, seeds 8531 to 8534 | 0, 0, 1.7, 0% | 1.0, 0, 0, 0% |
+
+`mobile_failover` missed its required level by one scenario. On 16 other seeds that scenario is bad on 2, against 4 on 219f7c06, and 100 cases reach the level. The rises of `access_fall` and `herd` are not traced.
+`shared_clock_step_behind_standing_queues` fails all six seeds on both. [K954](bugs/K954-slower-burst-of-admissions.md) has the cost in admissions.
+
+The independent check's short form failed once, on a saturated host: 40 s after the leader's crash, control nodes still said that they received no writes of a leader. Its logs were not kept, and six further runs passed.
+
+## Changed tests
+
+A model that wrote none of the changes read every existing test that lost or changed a line, from 3d58324a to 6dbd542c.
+
+| Test | Verdict |
+|---|---|
+| Eleven former or reseeded expected failures, and one test of bursts | They had lost seeds or bounds. `FormerIssue` and `LossBursts.LeaveMostVideo...` restore those of 3d58324a. |
+| `pause_of_a_busy_relay...` on seed 20 | **Weaker.** The seed was briefly an expected failure with a bound of 98.9%, which was removed while it failed. It has 98.83% and a gap of 2.7 s, against 99.23% and 4.7 s at 3d58324a. |
+| `ParityRepairsAudio...`, and the bound of `thin_lossy_access` | **Lowered** when a part of their fix was undone ([K912](bugs/K912-parity-overflows-a-narrow-link.md)). Both are stricter than at 3d58324a. |
+| `PacketRateBudgetTest`, and the tests of the undone parts of K870 and K224 | They required a bug, or left with their change. |
+| The three clock tests and the two unchecked spans above | They have the limits of 0.3.0 again wherever the step is decidable. |
+| `check_node_health` | `check_loss_is_reported` now requires the report, in the scenario `link_faults`. |
+| All others | As strict, or stricter. |

@@ -62,7 +62,7 @@ TEST_F(TurnCallerMonitorTest, GetNamesTheServingRelayUntilItFails) {
 TEST_F(TurnCallerMonitorTest, OpeningOnAnotherRelayEndsOnlyAnEarlierDegradation) {
   const auto open_call = [&] {
     mesh_.get_report(2).active_calls = {{.call_id = call_id_, .participant = 1, .is_opening = true}};
-    const std::vector<StatusReason> reasons = collect_reasons(kCallSliceCount * kLoadReportInterval);
+    std::vector<StatusReason> reasons = collect_reasons(kCallSliceCount * kLoadReportInterval);
     mesh_.get_report(2).active_calls.clear();
     return reasons;
   };

@@ -89,7 +89,9 @@ double report_capacity_after_steal(const std::vector<double>& steal_shares) {
     for (int index = 0; index < 60; ++index) mesh.get_relay(1).record_load(0, sample);
   }
   mesh.run_for(300ms);
-  return mesh.get_relay(1).build_load_report().cpu_capacity.value() / estimate_caller_cost({64}, {64});
+  const uint64_t caller_count =
+      mesh.get_relay(1).build_load_report().cpu_capacity.value() / estimate_caller_cost({64}, {64});
+  return static_cast<double>(caller_count);
 }
 
 TEST(CpuCapacityTest, LeavesRoomForStealThatRecurs) {
