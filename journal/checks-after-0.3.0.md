@@ -60,6 +60,7 @@ Simulated at f50fd284, beside 219f7c06 on the same new seeds. Three later commit
 `shared_clock_step_behind_standing_queues` fails all six seeds on both. [K954](bugs/K954-slower-burst-of-admissions.md) has the cost in admissions.
 
 The independent check's short form failed once, on a saturated host: 40 s after the leader's crash, control nodes still said that they received no writes of a leader. Its logs were not kept, and six further runs passed.
+The scenario `link_faults` of that check failed once in three runs, beside a build: `status` called a region full for 40 s. The room that admission leaves after dips of the CPU supply (K927) is the likely cause.
 
 ## Changed tests
 
