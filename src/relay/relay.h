@@ -52,7 +52,7 @@ class Relay {
   static constexpr Duration kUrgencyCheckInterval = 50ms;
   bool is_load_report_urgent() const;
   // Called once per kLoadReportInterval, and earlier if is_load_report_urgent.
-  // See StatusBoard::take_load_report for now.
+  // now is on the clock of the workers. See StatusBoard::take_load_report.
   LoadReport build_load_report(Instant now = kDistantPast);
   void apply_control_update(const ControlUpdate& update);
   // For the loss of the leader. The callers of a revoked call then wait briefly for the next one before they end.

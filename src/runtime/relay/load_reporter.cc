@@ -40,7 +40,7 @@ LoadReporter::~LoadReporter() {
 
 void LoadReporter::send_report(bool is_exiting) {
   const Instant now = read_monotonic_clock();
-  LoadReport report = relay_.build_load_report(now);
+  LoadReport report = relay_.build_load_report(read_unslewed_clock());
   report.generation = generation_;
   report.call_descriptions = take_descriptions();
   const std::scoped_lock lock(mutex_);
