@@ -127,6 +127,11 @@ void CallHistoryTable::add_openings(Instant now, Instant send_time, const LoadRe
   const Instant time = send_time - std::max<int>(report.slice_count, 1) * kLoadReportInterval;
   for (const ActiveCall& call : report.active_calls) {
     if (!call.is_opening || !degraded_callers_.was_degraded_before(time, call.call_id, call.participant)) continue;
+    // A report that has waited at its relay can have a change of the new session that precedes time.
+    if (std::ranges::any_of(report.status_changes, [&](const CallerStatusChange& change) {
+          return change.call_id == call.call_id && change.participant == call.participant;
+        }))
+      continue;
     // All nodes derive the same event ID.
     const uint64_t stamp =
         combine_hashes(report.incarnation, report.send_time.value_or(Instant{}).time_since_epoch() / 1s);

@@ -73,6 +73,15 @@ TEST_F(TurnCallerMonitorTest, OpeningOnAnotherRelayEndsOnlyAnEarlierDegradation)
   EXPECT_THAT(open_call(), IsEmpty());
 }
 
+// K1021. The report has waited for the answer to the previous one.
+TEST_F(TurnCallerMonitorTest, OpeningDoesNotEndADegradationOfTheSameReport) {
+  LoadReport report = mesh_.get_report(2);
+  report.active_calls = {{.call_id = call_id_, .participant = 1, .is_opening = true}};
+  report.status_changes = {{call_id_, 1, StatusReason::kSendLoss, 800}};
+  service_->receive_load_report(now_, report);
+  EXPECT_THAT(collect_reasons(1s), ElementsAre(StatusReason::kSendLoss));
+}
+
 TEST_F(TurnCallerMonitorTest, PauseEndsWithTheNextListing) {
   mesh_.set_running(1, false);
   EXPECT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));

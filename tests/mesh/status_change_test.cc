@@ -104,5 +104,17 @@ TEST_F(StatusChangeTest, HealthyOpeningOnAnotherRelayIsListedOnce) {
   }
 }
 
+// K1021. Its status can be in a later report, with a time before that of the listing.
+TEST_F(StatusChangeTest, DegradedOpeningIsNotListedAsHealthy) {
+  const MemoryMesh::Caller& offline_caller = mesh_.add_caller(mesh_.issue_ticket(6, 0, {1}, {2}));
+  mesh_.block_address(offline_caller.address, 2s);
+  mesh_.run_for(5s);
+  const LoadReport report = mesh_.get_relay(1).build_load_report();
+  ASSERT_TRUE(std::ranges::any_of(report.status_changes, [](const CallerStatusChange& change) {
+    return change.call_id == 6 && change.reason == StatusReason::kNoRelay;
+  }));
+  for (const ActiveCall& call : report.active_calls) EXPECT_FALSE(call.call_id == 6 && call.is_opening);
+}
+
 }  // namespace
 }  // namespace wovenline

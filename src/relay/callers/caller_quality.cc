@@ -50,7 +50,7 @@ void CallerSession::record_heartbeat(bool starts_span) {
         heartbeat_.introduction && heartbeat_.introduction->counted_quality != ReceptionCounts();
     const bool has_ended_degraded = parts_.callers.take_degraded_end(grant_);
     reported_degradation_ = has_earlier_session || has_ended_degraded ? std::nullopt : std::optional(false);
-    if (reported_degradation_ && !continues_call) {
+    if (reported_degradation_ && !continues_call && !is_degraded()) {
       ActiveCall opening = make_active_call(grant_);
       opening.participant = grant_.participant;
       opening.is_opening = true;
