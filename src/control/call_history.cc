@@ -117,8 +117,8 @@ void CallHistoryTable::add_report(Instant now, const LoadReport& report, const R
   // A relay that has long had the leader's replies has had the revocation of each deleted call.
   if (report.record_range && report.record_range->leader_contact_duration > 2 * kSessionWaitTime) return;
   for (const ActiveCall& call : report.active_calls) {
-    if (const auto entry = entries_.find(call.call_id); entry != entries_.end() && entry->second.history.record)
-      entry->second.history.record_listing(report.contact.id, now);
+    if (get_deleted_ids(call.call_id).contains(call.call_id))
+      entries_.at(call.call_id).history.record_listing(report.contact.id, now);
   }
 }
 
@@ -248,6 +248,7 @@ void CallHistoryTable::add_deletion(const CallRecord& record, Instant min_admiss
   if (entry == nullptr || (entry->history.record && !is_new)) return;
   CallHistory& history = entry->history;
   history.record = std::make_shared<CallRecord>(record);
+  get_deleted_ids(record.call_id).insert(record.call_id);
   // The sessions of a call that ended before this node's start may have been recorded and discarded.
   history.min_admission_time = is_new ? resolve_admission_time(min_admission_time) : kUnknownAdmissionTime;
   history.deletion_time = observed_time_;
@@ -395,6 +396,7 @@ void CallHistoryTable::check_entry(Instant now, CallId call_id, const Ledger& le
   if (is_live) {
     // A released call may have been restored.
     history.record.reset();
+    get_deleted_ids(call_id).erase(call_id);
     entry.state = RecordState::kPending;
     return schedule_check(now, call_id, entry);
   }
@@ -411,6 +413,7 @@ void CallHistoryTable::check_entry(Instant now, CallId call_id, const Ledger& le
 void CallHistoryTable::erase_entry(CallId call_id) {
   const CallHistory history = std::move(entries_.extract(call_id).mapped().history);
   if (history.record) forgotten_deletion_time_ = std::max(forgotten_deletion_time_, history.deletion_time);
+  get_deleted_ids(call_id).erase(call_id);
   degraded_callers_.erase_call(call_id);
 }
 

@@ -1,6 +1,8 @@
 // Collects the sessions that relays report of each call, until the call has ended and its record can be written.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <map>
 #include <set>
@@ -159,10 +161,14 @@ class CallHistoryTable {
   void take_status_changes(Instant now, const Ledger& ledger, EndedCalls& ended);
   void update_complete_sequence();
   void schedule_check(Instant earliest_time, CallId call_id, Entry& entry);
+  absl::flat_hash_set<CallId>& get_deleted_ids(CallId call_id) { return deleted_ids_[call_id % deleted_ids_.size()]; }
 
   size_t max_entry_count_;
   // A hash map would hold the service's lock for tens of milliseconds when it grows.
   std::map<CallId, Entry> entries_;
+  // The entries that have a record. A search of entries_ for each call that a relay lists would hold the lock for most
+  // of the time. The shards keep each growth short.
+  std::array<absl::flat_hash_set<CallId>, 64> deleted_ids_;
   // By check_time and deletion_number.
   std::set<std::tuple<Instant, uint64_t, CallId>> checks_;
   std::vector<ReportedSession> unsaved_sessions_;

@@ -28,20 +28,22 @@ void HeldCalls::record_report(Instant now, const LoadReport& report) {
     std::erase_if(listed_calls_, [&](const auto& entry) { return registry_.find_relay(entry.first) == nullptr; });
   auto& slices = listed_calls_[report.contact.id];
   std::array<std::vector<CallId>, kCallSliceCount> reported_slices;
-  for (const ActiveCall& call : report.active_calls) {
-    const size_t index = call.call_id % kCallSliceCount;
-    reported_slices[index].push_back(call.call_id);
-    if (std::ranges::binary_search(slices[index], call.call_id)) continue;
-    if (const CallEntry* entry = ledger_.get_calls().find_by_id(call.call_id)) {
-      entry->activity.attachment_time = now;
-      entry->activity.vacancy_time = kDistantPast;
-    }
-  }
+  for (const ActiveCall& call : report.active_calls)
+    reported_slices[call.call_id % kCallSliceCount].push_back(call.call_id);
   for (size_t offset = 0; offset < kCallSliceCount; ++offset) {
     const size_t index = (report.slice_index + kCallSliceCount - offset) % kCallSliceCount;
     std::vector<CallId>& slice = slices[index];
-    if (offset < std::max<size_t>(report.slice_count, 1)) slice.clear();
     std::ranges::sort(reported_slices[index]);
+    auto listed_id = slice.begin();
+    for (const CallId call_id : reported_slices[index]) {
+      listed_id = std::find_if(listed_id, slice.end(), [&](CallId id) { return id >= call_id; });
+      if (listed_id != slice.end() && *listed_id == call_id) continue;
+      if (const CallEntry* entry = ledger_.get_calls().find_by_id(call_id)) {
+        entry->activity.attachment_time = now;
+        entry->activity.vacancy_time = kDistantPast;
+      }
+    }
+    if (offset < std::max<size_t>(report.slice_count, 1)) slice.clear();
     const auto middle = slice.insert(slice.end(), reported_slices[index].begin(), reported_slices[index].end());
     std::ranges::inplace_merge(slice, middle);
   }
