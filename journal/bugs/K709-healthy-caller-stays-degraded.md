@@ -15,6 +15,10 @@ Ending a degradation at a timeout was rejected, because it would call a vanished
 **On other relays.** If both applications died and opened the call elsewhere, no relay knew of the old status. A relay now lists each opening in its next load report. The control nodes remember who is degraded (`DegradedCallerTable`),
 and write the recovery. That costs one entry of a report for each opening. `TurnCallerMonitorTest.OpeningOnAnotherRelay*` and `StatusChangeTest.HealthyOpeningOnAnotherRelay*` failed without it.
 
-**Left.** A control node that has restarted since the degradation does not know of it.
+**After a restart of the node.** It has no statuses from before its start, but it has the sessions, from its disk or from the relay. One that timed out and had any degradation now marks its participant.
+That can cost one redundant healthy event. `TurnCallerMonitorTest.OpeningAfterARestartEnds*` failed without it.
+
+**Left.** If the relay has crashed too, or has not yet reported the timeout, no session tells of the degradation. A healthy event for every opening of a call that is older than the node would cover that,
+with up to two million events after each restart at the peak. `TurnCallerMonitorTest.OpeningAfterARestartIsExpected*` is the expected failure.
 
 **Tests.** `StatusChangeTest.*`.

@@ -56,6 +56,13 @@ bool has_timely_reports(const CallHistory& history, const RelayRegistry& registr
          is_timely(history.record->placement[0].front()) && is_timely(history.record->placement[1].front());
 }
 
+// A close ends a degradation, and a session that continues another reports its own status.
+bool may_have_ended_degraded(const SessionSummary& session) {
+  const auto has_reason = [](const Degradation& entry) { return entry.reason != StatusReason::kNone; };
+  return session.end == SessionEnd::kLost &&
+         (session.omitted_degradation_count > 0 || std::ranges::any_of(session.degradations, has_reason));
+}
+
 void estimate_deletion_time(CallHistory& history) {
   const auto [min_time, max_time] = history.deletion_span;
   history.is_deletion_time_estimated = max_time - min_time > kMaxDeletionTimeError;
@@ -169,6 +176,10 @@ std::array<std::optional<ReceptionCounts>, 2> CallHistoryTable::add_session(Inst
     if (ParticipantQuality().add_record(quality)) totals[quality.participant] = quality.counts;
     return totals;
   }
+  // This process has not seen every status of that session.
+  if (const Instant start_time = session.end_time - quality.session.duration_ms * 1ms;
+      start_time < start_time_ && may_have_ended_degraded(quality.session))
+    degraded_callers_.record_change(start_time, {quality.call_id, quality.participant, StatusReason::kPeerSilent});
   const size_t expected_count = count_expected_sessions(entry->history);
   auto& qualities = entry->history.qualities;
   uint32_t& omitted_count = entry->history.dropped_session_counts[quality.participant];

@@ -1,4 +1,5 @@
-#include "admission_fixture.h"
+#include "membership_fixture.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -7,7 +8,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 // Relay 1 serves a TURN client.
-class TurnCallerMonitorTest : public AdmissionFixture {
+class TurnCallerMonitorTest : public MembershipFixture {
  protected:
   void SetUp() override {
     add_two_regions();
@@ -71,6 +72,31 @@ TEST_F(TurnCallerMonitorTest, OpeningOnAnotherRelayEndsOnlyAnEarlierDegradation)
   EXPECT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));
   EXPECT_THAT(open_call(), ElementsAre(StatusReason::kNone));
   EXPECT_THAT(open_call(), IsEmpty());
+}
+
+// K709. A restarted node has the sessions of live calls from its disk, but not their statuses.
+TEST_F(TurnCallerMonitorTest, OpeningAfterARestartEndsTheDegradationOfALostSession) {
+  for (const bool was_degraded : {false, true}) {
+    ReportedSession lost{1, now_, {.call_id = call_id_, .participant = 1, .session = {SessionEnd::kLost, 3000}}};
+    if (was_degraded) lost.quality.session.degradations = {{.reason = StatusReason::kSendLoss, .end_ms = 3000}};
+    mesh_.get_report(1).active_calls.clear();
+    restart_leader();
+    service_->add_session(now_, lost);
+    run_for(2s);
+    mesh_.get_report(2).active_calls = {{.call_id = call_id_, .participant = 1, .is_opening = true}};
+    EXPECT_EQ(collect_reasons(kCallSliceCount * kLoadReportInterval),
+              std::vector(was_degraded ? 1 : 0, StatusReason::kNone));
+    mesh_.get_report(2).active_calls.clear();
+  }
+}
+
+TEST_F(TurnCallerMonitorTest, OpeningAfterARestartIsExpectedToKeepTheDegradationAtACrashedRelay) {
+  mesh_.set_running(1, false);
+  ASSERT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));
+  restart_leader();
+  mesh_.get_report(2).active_calls = {{.call_id = call_id_, .participant = 1, .is_opening = true}};
+  report_expected_failure(collect_reasons(kCallSliceCount * kLoadReportInterval).empty(),
+                          "K709: a restarted node keeps a status that no session tells of");
 }
 
 // K1021. The report has waited for the answer to the previous one.
