@@ -12,6 +12,7 @@ A relay that has just started gets the policy in the reply to its first report, 
 
 **Cost.** Each rebuild of the map searches the rules once per relay. A deposed leader can give a starting relay an old policy, which the real leader replaces within a second.
 
-**What remains.** A drained relay's `/readyz` is 200 from its first trunk until the leader's first reply.
+**Readiness.** A drained relay's `/readyz` was 200 from its first trunk until the leader's first reply. The admin pages now say that it is starting until that reply, or until its first report to each node has ended, which takes at most 2 s.
+That is the cost when no leader answers. `RelayGroupTest.a_drained_relay_is_not_ready_before_the_leaders_first_reply` failed without it. A relay that reaches no leader cannot know its rule, and is ready, since media must work without control nodes.
 
 **Its tester** found drained relays left out of new tickets, and did not measure the first half second.

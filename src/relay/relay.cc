@@ -151,7 +151,12 @@ void Relay::mark_revocations_stale() { implementation_->post_to_workers(MarkRevo
 
 void Relay::forget_revocations() { implementation_->post_to_workers(ForgetRevocations{}); }
 
-RelayStatus Relay::get_status() const { return implementation_->shared.board.get_status(); }
+RelayStatus Relay::get_status() const {
+  RelayStatus status = implementation_->shared.board.get_status();
+  // The workers publish it only after their next wake-up.
+  status.draining |= implementation_->shared.is_drained_by_policy;
+  return status;
+}
 
 void Relay::describe_call(CallId call_id, std::function<void(std::vector<CallerDetails>)> callback) {
   implementation_->post_to_worker(implementation_->get_call_worker(call_id),

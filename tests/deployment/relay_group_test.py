@@ -163,6 +163,25 @@ class RelayGroupTest(ProcessTestCase):
         wait_until(lambda: "\nwovenline_relay_ready 0" in send_request(f"http://{self.get_private_ip(0)}:7501/metrics"),
                    "the metric to follow the drain")
 
+    def test_a_drained_relay_is_not_ready_before_the_leaders_first_reply(self):
+        self.run_wovenline("policy", "--config", "mesh/operator.toml", "drain", "region", "a")
+        self.stop_relay(0, signal.SIGKILL)
+        self.control.send_signal(signal.SIGSTOP)
+        self.addCleanup(self.control.send_signal, signal.SIGCONT)
+        # The first report times out no earlier.
+        report_deadline = time.monotonic() + 2
+        self.start_relay(0)
+        status_url = f"http://{self.get_private_ip(0)}:7501/status"
+
+        def fetch_status():
+            with contextlib.suppress(urllib.error.URLError):
+                return json.loads(send_request(status_url))
+            return {}
+        wait_until(lambda: fetch_status().get("ready"), "the first report to time out")
+        self.assertGreaterEqual(time.monotonic(), report_deadline)
+        self.control.send_signal(signal.SIGCONT)
+        wait_until(lambda: fetch_status()["draining"], "the policy")
+
 
 if __name__ == "__main__":
     unittest.main()

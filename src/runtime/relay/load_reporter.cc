@@ -104,6 +104,11 @@ NodeInventory LoadReporter::get_inventory() const {
   return inventory_;
 }
 
+bool LoadReporter::awaits_first_reply() const {
+  const std::scoped_lock lock(mutex_);
+  return !log_.reaches_leader() && std::ranges::any_of(nodes_, [](const Node& node) { return !node.last_error; });
+}
+
 std::vector<ControlNodeStatus> LoadReporter::get_node_statuses() const {
   const std::scoped_lock lock(mutex_);
   std::vector<ControlNodeStatus> statuses;

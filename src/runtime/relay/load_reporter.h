@@ -37,6 +37,8 @@ class LoadReporter {
   NodeInventory get_inventory() const;
   // Whether the leader has said that another relay has this one's ID.
   bool is_id_in_use() const { return is_id_in_use_; }
+  // Whether the leader's reply to the first report, which has the policy, may still come.
+  bool awaits_first_reply() const;
   std::vector<ControlNodeStatus> get_node_statuses() const;
 
  private:

@@ -29,7 +29,7 @@ HttpResponse build_page(std::string_view path, const RelaySnapshot& snapshot) {
     if (auto error = find_expiry_error(snapshot.inventory)) return *error;
     if (snapshot.status.draining) return make_error_response(503, "draining", "the relay is draining");
     if (!snapshot.status.ready)
-      return make_error_response(503, "starting", "the relay is waiting for its first neighbour");
+      return make_error_response(503, "starting", "the relay is waiting for its first neighbour or for the policy");
   } else {
     return make_error_response(404, "not_found", "the pages are /healthz, /readyz, /status, /metrics and /calls/ID");
   }

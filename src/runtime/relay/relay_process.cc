@@ -156,11 +156,14 @@ class RelayProcess {
   }
 
   RelaySnapshot take_snapshot() const {
+    // Before the status, which then has the policy of that reply.
+    const bool awaits_policy = reporter_->awaits_first_reply();
     RelaySnapshot snapshot{.time = read_unslewed_clock(),
                            .contact = config_.relay.self,
                            .status = relay_->get_status(),
                            .control_nodes = reporter_->get_node_statuses(),
                            .inventory = reporter_->get_inventory()};
+    snapshot.status.ready &= !awaits_policy;
     for (const auto& worker : workers_) snapshot.workers.push_back(worker->get_statistics());
     snapshot.coordinator_poll_time = coordinator_.get_poll_time();
     for (const auto& worker : workers_) worker->add_tls_statistics(snapshot.tls);
