@@ -130,18 +130,19 @@ void CallHistoryTable::add_report(Instant now, const LoadReport& report, const R
 }
 
 void CallHistoryTable::add_openings(Instant now, Instant send_time, const LoadReport& report) {
-  // Before any change of the new session.
-  const Instant time = send_time - std::max<int>(report.slice_count, 1) * kLoadReportInterval;
   for (const ActiveCall& call : report.active_calls) {
+    // Before any change of the new session.
+    const Duration age = std::max<Duration>(call.opening_age_ms * 1ms, kLoadReportInterval);
+    const Instant time = send_time - age;
     if (!call.is_opening || !degraded_callers_.was_degraded_before(time, call.call_id, call.participant)) continue;
-    // A report that has waited at its relay can have a change of the new session that precedes time.
+    // A change has the time of its heartbeat, which can have waited for a paused relay.
     if (std::ranges::any_of(report.status_changes, [&](const CallerStatusChange& change) {
           return change.call_id == call.call_id && change.participant == call.participant;
         }))
       continue;
     // All nodes derive the same event ID.
     const uint64_t stamp =
-        combine_hashes(report.incarnation, report.send_time.value_or(Instant{}).time_since_epoch() / 1s);
+        combine_hashes(report.incarnation, (report.send_time.value_or(Instant{}) - age).time_since_epoch() / 1s);
     const uint64_t record_id = combine_hashes(combine_hashes(stamp, call.participant), call.call_id);
     add_status_change({{.call_id = call.call_id, .participant = call.participant, .record_id = record_id}, time, now});
   }

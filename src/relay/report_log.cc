@@ -19,10 +19,9 @@ const LimitCounter kStatusChangeLimit("pending_status_changes", "the event strea
 }  // namespace
 
 void ReportLog::add_report(Instant now, LoadReport report, bool is_exiting) {
-  if (start_time_ == kNever) start_time_ = dropped_record_time_ = now;
-  report_time_ = now;
+  if (start_time_ == kNever) start_time_ = dropped_record_time_ = report_time_ = now;
   is_exiting_ = is_exiting;
-  slices_[slice_end_++ % kCallSliceCount] = std::exchange(report.active_calls, {});
+  slices_[slice_end_++ % kCallSliceCount] = {std::exchange(report_time_, now), std::exchange(report.active_calls, {})};
   for (CallQuality& record : std::exchange(report.ended_calls, {})) {
     record.record_id = report.incarnation + first_record_ + records_.size();
     if (!nodes_.empty()) records_.emplace_back(now, std::move(record));
@@ -53,8 +52,13 @@ LoadReport ReportLog::build_report(Instant now, size_t node_index) {
   const uint64_t deferred_count = pending_count - report.slice_count;
   report.slice_index = (report.slice_index + kCallSliceCount - deferred_count) % kCallSliceCount;
   node.sent_slice_end = slice_end_ - deferred_count;
-  for (uint64_t number = slice_end_ - pending_count; number < node.sent_slice_end; ++number)
-    std::ranges::copy(slices_[number % kCallSliceCount], std::back_inserter(report.active_calls));
+  for (uint64_t number = slice_end_ - pending_count; number < node.sent_slice_end; ++number) {
+    const Slice& slice = slices_[number % kCallSliceCount];
+    for (ActiveCall call : slice.active_calls) {
+      if (call.is_opening) call.opening_age_ms = (now - slice.start_time) / 1ms;
+      report.active_calls.push_back(call);
+    }
+  }
   node.sent_record_start = find_next_record(node);
   node.sent_record_end =
       std::min(first_record_ + records_.size(), node.sent_record_start + node.slice_limit * kRecordsPerSlice);

@@ -52,6 +52,12 @@ class ReportLog {
     uint64_t acknowledged_loss_count = 0;
   };
 
+  struct Slice {
+    // Of the report before.
+    Instant start_time;
+    std::vector<ActiveCall> active_calls;
+  };
+
   uint64_t find_next_record(const Node& node) const;
   // The first record that no node has.
   uint64_t find_unacknowledged_record() const;
@@ -67,8 +73,8 @@ class ReportLog {
   Instant report_time_;
   // Of the record before first_record_, or start_time_.
   Instant dropped_record_time_ = kNever;
-  // The active calls of the last reports, by number modulo the size.
-  std::array<std::vector<ActiveCall>, kCallSliceCount> slices_;
+  // Those of the last reports, by number modulo the size.
+  std::array<Slice, kCallSliceCount> slices_;
   uint64_t slice_end_ = 0;
   std::deque<std::pair<Instant, std::variant<CallQuality, CallerStatusChange>>> records_;
   uint64_t first_record_ = 0;

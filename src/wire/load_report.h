@@ -82,12 +82,14 @@ struct ActiveCall {
   StatusReason reason = StatusReason::kNone;
   // participant has just opened the call, and counts as healthy until a status change says otherwise.
   bool is_opening = false;
+  // An upper bound, at LoadReport::send_time.
+  uint32_t opening_age_ms = 0;
 
   bool is_well_formed() const { return participant < 2; }
   auto operator<=>(const ActiveCall&) const = default;
   auto tie_fields() {
     return std::tuple(field<1>(call_id), field<2>(revision), field<3>(rates_hash), field<4>(turn_instance_id),
-                      field<5>(participant), field<6>(reason), field<7>(is_opening));
+                      field<5>(participant), field<6>(reason), field<7>(is_opening), field<8>(opening_age_ms));
   }
 };
 

@@ -1,4 +1,5 @@
 #include "membership_fixture.h"
+#include "relay/report_log.h"
 #include "support/expected_failure.h"
 
 namespace wovenline {
@@ -97,6 +98,25 @@ TEST_F(TurnCallerMonitorTest, OpeningAfterARestartIsExpectedToKeepTheDegradation
   mesh_.get_report(2).active_calls = {{.call_id = call_id_, .participant = 1, .is_opening = true}};
   report_expected_failure(collect_reasons(kCallSliceCount * kLoadReportInterval).empty(),
                           "K709: a restarted node keeps a status that no session tells of");
+}
+
+// K980. After failed reports, a relay sends its status changes ahead of the slices of the same time.
+TEST_F(TurnCallerMonitorTest, DelayedOpeningDoesNotEndALaterDegradation) {
+  ReportLog log(1);
+  LoadReport report = mesh_.get_report(2);
+  for (int step = 0; step < 10; ++step) {
+    run_for(kLoadReportInterval);
+    report.active_calls.assign(step == 1, {.call_id = call_id_, .participant = 1, .is_opening = true});
+    report.status_changes.assign(step == 4, {call_id_, 1, StatusReason::kSendLoss});
+    log.add_report(now_, report);
+    log.build_report(now_, 0);
+    log.record_result(now_, 0, ReportResult::kFailed);
+  }
+  while (log.has_backlog(0)) {
+    service_->receive_load_report(now_, log.build_report(now_, 0));
+    log.record_result(now_, 0, ReportResult::kAcceptedByLeader);
+  }
+  EXPECT_THAT(collect_reasons(1s), ElementsAre(StatusReason::kSendLoss));
 }
 
 // K1021. The report has waited for the answer to the previous one.
