@@ -73,6 +73,29 @@ TEST_F(InstanceOrderTest, ExactlyOneOfThreeInstancesSurvivesIfRelaysDisagreeOnTh
   }
 }
 
+// K1024. The older instance reaches only a relay that does not know the newer one.
+TEST(IdleSuccessorTest, ResumedPredecessorDoesNotBecomeCurrent) {
+  MemoryMesh mesh{std::vector<RelayConfig>(3)};
+  const auto [predecessor, peer] = mesh.add_call(5);
+  predecessor.payload_sizes = peer.payload_sizes = {};
+  mesh.run_for(3s);
+  std::unique_ptr<Client> suspended_client = std::move(predecessor.client);
+  MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {3}, {2}));
+  successor.payload_sizes = {};
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    if (datagram.source == predecessor.address) return datagram.destination == mesh.get_address(1);
+    return datagram.source != successor.address || datagram.destination != mesh.get_address(1);
+  };
+  mesh.run_for(30s);
+  ASSERT_EQ(peer.client->get_status(), CallStatus::kConnected);
+  predecessor.client = std::move(suspended_client);
+  for (int step = 0; step < 800; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_EQ(peer.client->get_status(), CallStatus::kConnected) << step;
+  }
+  EXPECT_EQ(predecessor.client->get_status_reason(), StatusReason::kReplaced);
+}
+
 TEST_F(InstanceOrderTest, NoPacketReachesTwoInstances) {
   MemoryMesh::Caller* older = &open_ticket();
   for (Duration dial_time = 100ms; dial_time < 700ms; dial_time += 70ms) {
