@@ -14,7 +14,23 @@ Discarding the first copies, as the finder suggested, was rejected on paper: the
 
 **Cost.** `call_ended` comes 0.8 s later for a caller that was offline, has restarted, or has never heard its peer.
 
-**What remains.** If another process or device opens the ticket less than a round trip before this one closes, the hang-up is still first, and the peer has `call_ended` until it hears the successor.
-Only a delay of every hang-up would cover that. The same holds for a successor that is offline and has withdrawn nothing.
-
 **Tests.** `MiddleboxTest.CloseAfterTheCallIsOpenedAgainSendsNoHangUp`, `StoredHangUpTest` and `LocationStoreTest`.
+
+## A successor in another process
+
+If another process opened the ticket just before this one closed, the hang-up was still first. The peer had `call_ended` until it heard the successor: for 40, 80, 160 and 360 ms at access round trips of 10, 30, 80 and 170 ms (virtual time).
+
+| Option | Result |
+|---|---|
+| Hold every hang-up for 500 ms | It covers slower devices too. Three tests that require `call_ended` within 100 to 200 ms on a fast link failed. |
+| The relay withholds a hang-up after another instance's hello | Not built. The closing report is sealed, and a hello that is still under way is missed. |
+| **Hold it for 2.5 of the closing caller's access round trips, at most 600 ms** | No `call_ended` at those four round trips. |
+
+The peer keeps its status in that time, so an ordinary hang-up gives no `peer_silent` and no event. It sends no message segment, so an unsent message still gets `NOT_DELIVERED` or goes to the successor.
+
+**Cost.** `call_ended` comes that much later: 33 ms at a round trip of 10 ms, and 210 ms at 80 ms.
+
+**Test.** `HangUpBesideSuccessorTest`, whose four cases with a successor failed without the fix.
+
+**What remains.** A successor that is slower than the closing instance, dials over TLS, or is offline. Until its first datagram arrives, every node has the same input as in an ordinary hang-up, so any hold only moves the bound
+(the expected failure `HangUpTest.IsExpectedToBeReportedIfAnotherProcessHasJustOpenedTheCall`). A TURN client's session has no hold, but its `call_ended` reaches no application.

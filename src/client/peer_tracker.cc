@@ -13,6 +13,8 @@ constexpr Duration kAudioStallTime = 100ms;
 constexpr Duration kMuteReportDelay = 45ms;
 // After the first contact, the peer's reports describe the earlier state for up to a round trip.
 constexpr Duration kSettlingTime = 1200ms;
+// docs/promises.md promises 2 s. The peer's own time starts earlier, if the egress has withheld its first reports.
+constexpr Duration kMinRestartDegradationTime = 2050ms;
 // A one-way cut soon stops the peer's reports too, because their trunk gets no acknowledgements. So its first report of
 // silence decides, unless another one revokes it within this time.
 constexpr Duration kPeerSilenceTimeout = 500ms;
@@ -23,6 +25,12 @@ constexpr Duration kAudioWindowLifetime = 1min;
 
 // No audio arrives, although reports may.
 bool is_outage(const AudioWindow& window) { return std::countr_one(window.missing_mask) >= kLossyMissingCount; }
+
+// At a first contact, a peer that has been running for longer is degraded only if this caller has restarted in
+// mid-call.
+bool shows_restart(const PeerReport& report) {
+  return report.uptime == UINT8_MAX && report.reception == Reception::kDegraded;
+}
 
 }  // namespace
 
@@ -67,6 +75,8 @@ bool PeerTracker::record_arrival(const PacketHeader& header, const PacketArrival
   report_sequence_ = header.sequence;
   report_local_send_time_ = arrival.local_send_time;
   report_arrival_time_ = now;
+  if (is_report_settling() && report_epoch_time_ >= first_arrival_time_ && shows_restart(report_))
+    restart_notice_time_ = std::min(restart_notice_time_, now);
   if (!report_.relays.empty()) {
     relays_ = report_.relays;
     location_time_ = last_send_time_;
@@ -112,16 +122,20 @@ void PeerTracker::record_location(const CallerLocation& location) {
 
 bool PeerTracker::is_report_fresh() const { return context_.now - report_arrival_time_ <= kReportSilenceTime; }
 
-Reception PeerTracker::get_peer_reception() const {
-  // A peer that has been running for longer is degraded only if this caller has restarted in mid-call.
-  const bool has_restarted = report_.uptime == UINT8_MAX && report_.reception == Reception::kDegraded;
-  if (report_arrival_time_ - first_arrival_time_ < kSettlingTime && !has_restarted) {
+bool PeerTracker::is_report_settling() const { return report_arrival_time_ - first_arrival_time_ < kSettlingTime; }
+
+Reception PeerTracker::get_peer_reception(bool is_muted) const {
+  if (is_report_settling() && !shows_restart(report_)) {
     // An instance of the peer that was heard before the silence has missed that much audio.
     const bool has_resumed = report_epoch_time_ < first_arrival_time_;
-    return has_resumed ? std::min(report_.reception, Reception::kDegraded) : Reception::kGood;
+    if (!has_resumed) return Reception::kGood;
+    return std::min(report_.reception, is_muted ? Reception::kUnreachable : Reception::kDegraded);
   }
   if (context_.now - peer_silence_start_time_ >= kPeerSilenceTimeout) return Reception::kUnreachable;
-  return std::min(report_.reception, Reception::kUnreachable);
+  const bool has_just_restarted =
+      restart_notice_time_ != kNever && context_.now - restart_notice_time_ < kMinRestartDegradationTime;
+  return std::clamp(report_.reception, has_just_restarted ? Reception::kDegraded : Reception::kGood,
+                    Reception::kUnreachable);
 }
 
 const AudioWindow* PeerTracker::get_reported_loss() const {

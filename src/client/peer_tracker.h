@@ -42,8 +42,8 @@ class PeerTracker {
   bool has_unheard_close() const { return close_location_time_ && !has_received_from_peer(); }
   // Whether the relays report another instance that was in the call after the close that they report.
   bool is_close_superseded() const { return close_location_time_ && presence_time_.is_after(*close_location_time_); }
-  // The peer's view of this caller, once it has had time to hear it.
-  Reception get_peer_reception() const;
+  // The peer's view of this caller, once it has had time to hear it. With is_muted, it has missed no audio.
+  Reception get_peer_reception(bool is_muted) const;
   // What the peer lacks of this caller's audio; null unless a fresh report says so.
   const AudioWindow* get_reported_loss() const;
 
@@ -73,6 +73,8 @@ class PeerTracker {
   ReceiptList list_receipts() const;
 
  private:
+  // Whether the newest report may still describe the time before the contact.
+  bool is_report_settling() const;
   void record_audio_sequence(uint32_t epoch, uint16_t sequence, Instant send_time);
 
   const CallContext& context_;
@@ -93,6 +95,8 @@ class PeerTracker {
   Instant report_arrival_time_ = kDistantPast;
   // Since when the peer has reported that it does not hear this caller.
   Instant peer_silence_start_time_ = kNever;
+  // When a report first showed that this caller has restarted in mid-call.
+  Instant restart_notice_time_ = kNever;
   Instant first_arrival_time_ = kNever;
   Instant last_arrival_time_;
   // The send time of the packet of last_arrival_time_.

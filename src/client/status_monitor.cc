@@ -26,6 +26,10 @@ bool StatusMonitor::update_status(Instant now, const AccessView& access, std::op
   update_time_ = now;
   update_reception(now);
   monitor_.judge_windows(now);
+  // A hang-up that waits for a successor is no fault, until the silence makes it one.
+  if (end_reason == StatusReason::kPeerSilent && reception_ != Reception::kUnreachable &&
+      (get_status() == CallStatus::kConnected || get_status() == CallStatus::kDegraded))
+    return false;
   const StatusWithReason status =
       end_reason ? StatusWithReason{CallStatus::kUnreachable, *end_reason} : compute_status(access);
   if (get_status() == CallStatus::kConnected && status.first == CallStatus::kUnreachable) outage_start_time_ = now;
@@ -79,7 +83,7 @@ bool StatusMonitor::is_send_path_too_slow(const AccessView& access) const {
 
 StatusMonitor::StatusWithReason StatusMonitor::compute_status(const AccessView& access) const {
   if (access.is_ticket_rejected) return {CallStatus::kUnreachable, StatusReason::kTicketExpired};
-  const Reception worst = std::max(reception_, peer_.get_peer_reception());
+  const Reception worst = std::max(reception_, peer_.get_peer_reception(access.is_muted));
   if (worst == Reception::kGood) {
     return {peer_.has_received_from_peer() ? CallStatus::kConnected : CallStatus::kConnecting, StatusReason::kNone};
   }

@@ -14,6 +14,8 @@ struct AccessView {
   Duration uplink_cost{};
   // When the application last offered audio.
   Instant audio_offer_time = kDistantPast;
+  // It has offered none whose loss could still degrade the call.
+  bool is_muted = false;
 };
 
 class StatusMonitor {
@@ -22,11 +24,12 @@ class StatusMonitor {
       : peer_(peer), monitor_(monitor), proof_(proof) {}
 
   // Called at least every 50 ms. Returns true if the status or the reason has changed. end_reason is set while the
-  // call has ended. end_time is kNever unless the time of that end is known.
+  // call has ended, to kPeerSilent while that is not certain. end_time is kNever unless the time of that end is known.
   bool update_status(Instant now, const AccessView& access, std::optional<StatusReason> end_reason, Instant end_time);
 
   CallStatus get_status() const { return status_.first; }
   StatusReason get_reason() const { return status_.second; }
+  Instant get_update_time() const { return update_time_; }
   // The next two are for the report to the peer.
   Reception get_reception() const { return is_outage_unjudged_ ? Reception::kUnreachable : reception_; }
   bool is_receive_path_too_slow() const { return is_receive_path_too_slow_; }

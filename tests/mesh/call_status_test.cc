@@ -239,6 +239,46 @@ TEST(OfflineRestartTest, CallIsDegradedForAsLongAsAfterAnyOtherOutage) {
   EXPECT_EQ(peer.client->get_status(), CallStatus::kConnected);
 }
 
+// K1022.
+TEST(RestartStatusTest, CallerThatHearsItsPeerLateIsDegradedForTwoSeconds) {
+  MemoryMesh mesh{{{}, {}}};
+  const auto [caller, peer] = mesh.add_call(5);
+  peer.payload_sizes = {};
+  mesh.run_for(4s);
+  // The relay withholds the peer's packets until the predecessor has stopped answering.
+  caller.client.reset();
+  const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.filter = [&, end_time = mesh.get_time() + 600ms](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != peer.address || mesh.get_time() >= end_time;
+  };
+  Duration degraded_time{};
+  for (int step = 0; step < 400; ++step) {
+    mesh.run_for(10ms);
+    if (restarted.client->get_status() == CallStatus::kDegraded) degraded_time += 10ms;
+  }
+  EXPECT_GE(degraded_time / 1ms, 2000);
+  EXPECT_EQ(restarted.client->get_status(), CallStatus::kConnected);
+}
+
+// K1023.
+TEST(ResumedPeerTest, DoesNotDegradeACallWithoutAudio) {
+  MemoryMesh mesh{{{}, {}}};
+  const auto [caller, peer] = mesh.add_call(5);
+  caller.payload_sizes = peer.payload_sizes = {0, 300};
+  mesh.run_for(3s);
+  std::unique_ptr<Client> suspended_client = std::move(peer.client);
+  mesh.run_for(8s);
+  peer.client = std::move(suspended_client);
+  mesh.filter = [&, end_time = mesh.get_time() + 300ms](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != caller.address || mesh.get_time() >= end_time;
+  };
+  for (int step = 0; step < 300; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_NE(caller.client->get_status(), CallStatus::kDegraded) << step;
+  }
+  EXPECT_EQ(caller.client->get_status(), CallStatus::kConnected);
+}
+
 TEST(OfflineRestartTest, MutedCallerIsNotConnectedBeforeItIsDegraded) {
   MemoryMesh mesh{{{}, {}}};
   const auto [caller, peer] = mesh.add_call(5);

@@ -622,6 +622,59 @@ TEST_F(HangUpTest, IsExpectedToBeReportedIfAnotherProcessHasJustOpenedTheCall) {
                           "K730: a close just after another process has opened the call gives call_ended");
 }
 
+// K730. Both instances have an access link with the parameter's further one-way delay, in milliseconds.
+class HangUpBesideSuccessorTest : public HangUpTest, public testing::WithParamInterface<int> {
+ protected:
+  HangUpBesideSuccessorTest() {
+    mesh.filter = [this](MemoryMesh::Datagram& datagram) {
+      const auto is_delayed = [this](const SocketAddress& address) {
+        return address != peer.address && address != mesh.get_address(1) && address != mesh.get_address(2);
+      };
+      if (is_delayed(datagram.source) || is_delayed(datagram.destination)) datagram.arrival_time += GetParam() * 1ms;
+      return true;
+    };
+    mesh.close_caller(caller);
+    current = &mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+    mesh.run_for(4s);
+  }
+
+  MemoryMesh::Caller* current = nullptr;
+};
+
+TEST_P(HangUpBesideSuccessorTest, IsNotReportedIfAnotherProcessHasJustOpenedTheCall) {
+  for (int lead_time_ms = 0; lead_time_ms <= 2 * GetParam(); lead_time_ms += 1 + GetParam() / 2) {
+    MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+    mesh.run_for(lead_time_ms * 1ms);
+    mesh.begin_close(*std::exchange(current, &successor));
+    for (int step = 0; step < 3000; ++step) {
+      mesh.run_for(1ms);
+      ASSERT_NE(peer.client->get_status_reason(), StatusReason::kCallEnded) << lead_time_ms;
+    }
+  }
+}
+
+// The wait for a successor must not look like a fault, which would give each call an event at its end.
+TEST_P(HangUpBesideSuccessorTest, FollowsConnectedDirectlyWithoutOne) {
+  ASSERT_EQ(peer.client->get_status(), CallStatus::kConnected);
+  mesh.begin_close(*current);
+  for (int step = 0; peer.client->get_status() == CallStatus::kConnected; ++step) {
+    ASSERT_LT(step, 80);
+    mesh.run_for(10ms);
+  }
+  EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
+INSTANTIATE_TEST_SUITE_P(AccessDelays, HangUpBesideSuccessorTest, testing::Values(0, 10, 35, 80));
+
+TEST_F(HangUpTest, IsExpectedToBeLostIfTheProcessExitsOffline) {
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.source != caller.address; };
+  mesh.close_caller(caller);
+  mesh.run_for(20s);
+  ASSERT_EQ(peer.client->get_status(), CallStatus::kUnreachable);
+  report_expected_failure(peer.client->get_status_reason() == StatusReason::kPeerSilent,
+                          "K691: the peer of a process that closes and exits offline keeps peer_silent");
+}
+
 TEST(RecordedRouteTest, OmitsARouteToAnEgressThatReceivesNothing) {
   MemoryMesh mesh{std::vector<RelayConfig>(4)};
   mesh.run_for(3s);
