@@ -8,4 +8,6 @@
 
 **Tests.** `TurnRingingTest.DrainLeavesTheClientToItsStandby` and `.ClientDoesNotProlongADrain`, which failed without the fix.
 
+**Cost.** Not measured. By the code, it is one offer to the standby for each ringing client of a stopping relay, and a further session in its record.
+
 **What remains.** A client with one allocation stays until the timeout. An SDK peer that has never heard the client keeps sending to the stopping relay, which also prolongs the drain.

@@ -13,4 +13,19 @@ Counting the missing reports, to measure how long the sender ran, was rejected o
 
 **Tests.** `SuspendedSenderTest.LossJustBefore*`, which failed without the fix, and `AudioGapMeterTest.OutageOfASenderOfBatchesCountsWhole`.
 
-**What remains.** After a sender's first pause, its losses in a silence still count as spread, as they are with DTX. If its first pause falls into the outage, too few windows are bad.
+**Cost.** None measured: both fixes only change how the receiver counts.
+
+## A sender that pauses
+
+After a sender's first pause, its losses in a silence counted as spread, as they are with DTX. So 1 s of loss before a suspension of 35 s gave 8 bad windows, and three seconds of speech between two mutes gave 9 in place of 3 (virtual time).
+
+**Fix.** The receiver cannot know when the missing packets were sent, so the sender tells it. For 3 s after an outage, its reports list its last two pauses of at least 5 s (`AudioPauseLog`), and windows that lie within one are withdrawn.
+
+A running total of the paused time was rejected on paper. It would be in every report, and does not tell one long pause from many short ones, which leave every window bad.
+
+**Cost.** Up to about 25 bytes in a dozen reports after an outage, and only from a sender that has had such a pause.
+
+**Tests.** `PausingSenderTest`. Its cases of a suspension and of mutes failed without the fix.
+
+**What remains.** If DTX first starts within an outage, its packets count as contiguous, so too few windows are bad (the expected failure `PausingSenderTest.WindowsAreExpected*`). The window in which an outage ends is bad even if
+the loss was earlier. An SDK of 0.3.0 and a TURN client list no pauses.

@@ -18,7 +18,7 @@ SendResult MediaSender::send_frame(Instant offer_time, Layer layer, std::span<co
   }
   statistics_.offered_packets[to_index(layer)] += payloads.size();
   if (context_.has_ended || !is_enabled(layer)) return SendResult::kDropped;
-  if (layer == Layer::kAudio) audio_offer_time_ = context_.now;
+  if (layer == Layer::kAudio) audio_pauses_.record_offer(context_.now);
   // A backlog of expired frames must not use up the admitted rate of the current ones.
   if (context_.now - offer_time >= kDeliveryDeadline) return skip_frame(layer, payloads.size());
   size_t frame_size = 0;

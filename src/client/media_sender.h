@@ -1,6 +1,7 @@
 // Decides which of the application's frames are sent, and what the application should send.
 #pragma once
 
+#include "client/audio_pause_log.h"
 #include "client/flow_sender.h"
 #include "client/pending_events.h"
 #include "client/status_monitor.h"
@@ -43,7 +44,8 @@ class MediaSender {
   Policer& get_policer() { return policer_; }
   Instant get_last_audio_time() const { return last_audio_time_; }
   // Unlike that, it includes dropped packets.
-  Instant get_audio_offer_time() const { return audio_offer_time_; }
+  Instant get_audio_offer_time() const { return audio_pauses_.get_offer_time(); }
+  AudioPauseList list_audio_pauses() const { return audio_pauses_.list_pauses(context_.now); }
   LayerRates get_enabled_rates() const;
   bool has_adaptive_encoder() const { return allocator_.has_adaptive_encoder(); }
   bool is_audio_stopped() const;
@@ -80,7 +82,7 @@ class MediaSender {
   uint8_t video_expiry_counter_ = 0;
   bool has_sent_since_poll_ = false;
   Instant last_audio_time_ = kDistantPast;
-  Instant audio_offer_time_ = kDistantPast;
+  AudioPauseLog audio_pauses_;
 };
 
 }  // namespace wovenline

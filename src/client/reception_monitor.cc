@@ -106,6 +106,7 @@ void ReceptionMonitor::record_report(Instant now, Instant send_time, const PeerR
     counters.record_sender_report(send_time, layer, report.sent_counts[to_index(layer)]);
     record_progress(now, send_time, layer, previous_index);
   }
+  if (silence_) withdraw_paused_windows(send_time, report.audio_pauses);
   if (report.is_handover && peer_restart_time_ == contact_.time) peer_restart_time_ = kDistantPast;
   // A hang-up may have waited at a relay.
   if (report.closed) slow_start_time_ = kNever;
@@ -124,6 +125,7 @@ void ReceptionMonitor::record_progress(Instant now, Instant send_time, Layer lay
       get_window_index(send_time) >= judged_window_count_) {
     silence_ = {.first_window_index = std::max(first_unconfirmed_window_index_, bad_window_start_index_),
                 .end_window_index = judged_window_count_,
+                .bad_end_index = bad_window_end_index_,
                 .last_packet_index = index,
                 .missed_count = advance,
                 .min_bad_count = static_cast<int64_t>(get_max_loss_count(now)) + 1,
@@ -154,7 +156,25 @@ void ReceptionMonitor::review_silence() {
   // The packets of a steady sender are contiguous. judge_windows covers the window in which the silence ends.
   if (silence_->min_window_count > 0)
     window_count = std::min(window_count, silence_->missed_count / silence_->min_window_count + 1);
-  withdraw_bad_windows(silence_->first_window_index + window_count);
+  limit_silence(window_count);
+}
+
+void ReceptionMonitor::withdraw_paused_windows(Instant send_time, const AudioPauseList& pauses) {
+  int64_t window_count = silence_->end_window_index - silence_->first_window_index;
+  for (const AudioPause& pause : pauses) {
+    const int64_t first_index =
+        std::max(get_window_index(send_time - pause.start_age_ms * 1ms) + 1, silence_->first_window_index);
+    const int64_t end_index =
+        std::min(get_window_index(send_time - pause.end_age_ms * 1ms), silence_->end_window_index);
+    window_count -= std::max<int64_t>(end_index - first_index, 0);
+  }
+  limit_silence(std::max<int64_t>(window_count, 0));
+}
+
+void ReceptionMonitor::limit_silence(int64_t window_count) {
+  const int64_t end_index = std::min(silence_->first_window_index + window_count, silence_->bad_end_index);
+  if (bad_window_end_index_ == silence_->bad_end_index) bad_window_end_index_ = end_index;
+  settled_counts_.bad_window_count -= std::exchange(silence_->bad_end_index, end_index) - end_index;
 }
 
 // The peer's packets before the contact are taken to be spread evenly over its uptime.
@@ -201,8 +221,8 @@ void ReceptionMonitor::record_delivery(Instant now, const MediaPacketInfo& packe
   missing_audio_.remove_packets([&](const MissingPacket& missing) { return missing.index == index; });
   gaps_.record_delivery(now, packet.send_time, index);
   delivered_audio_index_ = index;
-  if (silence_ && silence_->end_window_index != judged_window_count_) silence_.reset();
-  if (silence_ && index <= silence_->last_packet_index && silence_->missed_count > 0) {
+  if (silence_ && silence_->end_window_index == judged_window_count_ && index <= silence_->last_packet_index &&
+      silence_->missed_count > 0) {
     --silence_->missed_count;
     review_silence();
   }
@@ -233,6 +253,7 @@ void ReceptionMonitor::set_call_ended(Instant end_time, bool has_ended) {
   if (!has_ended || end_time >= end_time_) return;
   end_time_ = std::max(end_time, start_time_);
   withdraw_bad_windows(get_window_index(end_time_));
+  silence_.reset();
   blocked_time_ = std::min(blocked_time_, end_time_ - std::min(first_blocked_time_, end_time_));
 }
 

@@ -75,6 +75,8 @@ class ReceptionMonitor {
   struct Silence {
     int64_t first_window_index = 0;
     int64_t end_window_index = 0;
+    // Those from this one on have been withdrawn.
+    int64_t bad_end_index = 0;
     // The audio packets that its end has revealed, less those that have arrived since.
     PacketIndex last_packet_index = 0;
     int64_t missed_count = 0;
@@ -89,6 +91,10 @@ class ReceptionMonitor {
   // Follows new evidence of layer, before which previous_index was its highest.
   void record_progress(Instant now, Instant send_time, Layer layer, std::optional<PacketIndex> previous_index);
   void review_silence();
+  // pauses is of a report that was sent at send_time.
+  void withdraw_paused_windows(Instant send_time, const AudioPauseList& pauses);
+  // At most window_count windows of silence_ stay bad.
+  void limit_silence(int64_t window_count);
   void estimate_loss_before_contact();
   void add_outage(Instant end_time, Duration duration, ReceptionCounts& counts) const;
   bool has_peer_own_set_up() const;

@@ -12,6 +12,10 @@ constexpr Duration kShedReportInterval = 400ms;
 constexpr Duration kProbingReportInterval = 100ms;
 // Relays police reports to 35 a second.
 constexpr Duration kMinReportInterval = 30ms;
+// After an outage, reports list the pauses of the audio for this long.
+constexpr Duration kPauseListingTime = 3s;
+// With more, the pauses could take a report beyond the size that relays allow.
+constexpr size_t kMaxReceiptCountWithPauses = 3;
 
 }  // namespace
 
@@ -27,6 +31,8 @@ void ReportSender::run_maintenance() {
   }
   const uint8_t expiry_counter = get_downlink_service().video_expiry_counter;
   if (std::exchange(video_expiry_counter_, expiry_counter) != expiry_counter) request_key_frame(Layer::kVideo0);
+  if (peer_.get_silence_duration() > kLongSilenceTime || peer_.get_report().reception == Reception::kUnreachable)
+    outage_time_ = context_.now;
   if (is_report_due() && sender_.can_send()) send_report(context_.now);
 }
 
@@ -51,6 +57,9 @@ PeerReport ReportSender::build_report() const {
   report.declined_layer_mask = declined_layers_.to_ulong();
   report.key_frame_counters = key_frame_counters_;
   router_.fill_report(report);
+  if (context_.now - outage_time_ < kPauseListingTime && peer_.is_report_fresh() && !report.closed &&
+      report.receipts.size() <= kMaxReceiptCountWithPauses)
+    report.audio_pauses = media_.list_audio_pauses();
   return report;
 }
 

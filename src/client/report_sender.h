@@ -50,6 +50,8 @@ class ReportSender {
   uint8_t video_expiry_counter_ = 0;
   std::bitset<kLayerCount> declined_layers_;
   PeerReport last_report_;
+  // When either caller last heard nothing of the other.
+  Instant outage_time_ = kDistantPast;
   Instant last_report_time_ = kDistantPast;
 };
 

@@ -72,6 +72,16 @@ struct PairReceipt {
 
 using ReceiptList = InlineVector<PairReceipt, 5>;
 
+// A time in which a caller's application offered no audio, counted back from the report.
+struct AudioPause {
+  uint32_t start_age_ms = 0;
+  uint32_t end_age_ms = 0;
+
+  auto tie_fields() { return std::tuple(field<1>(start_age_ms), field<2>(end_age_ms)); }
+};
+
+using AudioPauseList = InlineVector<AudioPause, 2>;
+
 // What a caller knows of its own link, which may explain late and lost audio in both directions.
 enum class AccessState : uint8_t {
   kClear,
@@ -126,16 +136,19 @@ struct PeerReport {
   uint8_t uptime = UINT8_MAX;
   // Set while the peer's audio has stopped arriving, or much of it is missing.
   std::optional<AudioWindow> audio_loss;
+  // Just after an outage, the newest pauses of at least 5 s, oldest first. The peer has no other evidence of them.
+  AudioPauseList audio_pauses;
 
   auto tie_fields() {
-    return std::tuple(
-        field<1>(relays), field<2>(receipts), field<3>(reception), field<4>(peer_silent), field<5>(closed),
-        field<6>(path_too_slow), field<7>(call_shed), field<8>(access_state), field<9>(key_frame_source),
-        field<10>(egresses), field<11>(downlink_video_limit), field<12>(rates_kbit_s),
-        field<13, AsMilliseconds>(access_round_trip_time), field<14>(sent_counts), field<15>(key_frame_counters),
-        field<16>(uptime), field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask),
-        field<30>(clock_uncertain), field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
-        field<19>(is_route_narrow), field<24>(downlink_audio_limit), field<20>(follows_target), field<31>(is_handover));
+    return std::tuple(field<1>(relays), field<2>(receipts), field<3>(reception), field<4>(peer_silent),
+                      field<5>(closed), field<6>(path_too_slow), field<7>(call_shed), field<8>(access_state),
+                      field<9>(key_frame_source), field<10>(egresses), field<11>(downlink_video_limit),
+                      field<12>(rates_kbit_s), field<13, AsMilliseconds>(access_round_trip_time),
+                      field<14>(sent_counts), field<15>(key_frame_counters), field<16>(uptime),
+                      field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask), field<30>(clock_uncertain),
+                      field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
+                      field<19>(is_route_narrow), field<24>(downlink_audio_limit), field<20>(follows_target),
+                      field<31>(is_handover), field<21>(audio_pauses));
   }
 };
 

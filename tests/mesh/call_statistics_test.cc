@@ -369,6 +369,81 @@ TEST(SuspendedSenderTest, LossJustBeforeTheSuspensionMakesAtMostTwoWindowsBad) {
   EXPECT_LE(counts.bad_window_count, 2);
 }
 
+// K964.
+class PausingSenderTest : public testing::Test {
+ protected:
+  void send_audio(Duration duration, Duration interval) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += interval) {
+      mesh.send_frame(call.first, Layer::kAudio, 1, 120);
+      mesh.run_for(interval);
+    }
+  }
+
+  void set_offline(bool is_offline) {
+    mesh.filter = [this, is_offline](const MemoryMesh::Datagram& datagram) {
+      return !is_offline || (datagram.source != call.first.address && datagram.destination != call.first.address);
+    };
+  }
+
+  uint32_t count_bad_windows() {
+    set_offline(false);
+    send_audio(12s, 20ms);
+    mesh.close_caller(call.second);
+    mesh.run_for(100ms);
+    return mesh.get_relay(2).build_load_report().ended_calls.back().counts.bad_window_count;
+  }
+
+  void SetUp() override {
+    call.first.payload_sizes = {};
+    send_audio(3s, 20ms);
+  }
+
+  MemoryMesh mesh{{{}, {}}};
+  std::pair<MemoryMesh::Caller&, MemoryMesh::Caller&> call = mesh.add_call(5);
+};
+
+TEST_F(PausingSenderTest, SuspensionInAnOutageMakesNoWindowBad) {
+  send_audio(800ms, 400ms);
+  send_audio(4s, 20ms);
+  set_offline(true);
+  send_audio(1s, 20ms);
+  std::unique_ptr<Client> suspended_client = std::move(call.first.client);
+  mesh.run_for(35s);
+  call.first.client = std::move(suspended_client);
+  EXPECT_THAT(count_bad_windows(), testing::AllOf(testing::Ge(1), testing::Le(2)));
+}
+
+TEST_F(PausingSenderTest, MutesInAnOutageMakeNoWindowBad) {
+  send_audio(800ms, 400ms);
+  send_audio(4s, 20ms);
+  set_offline(true);
+  // The windows start at 1 s, so these lose audio from 6, 26 and 46 s on.
+  for (int index = 0; index < 2; ++index) {
+    send_audio(1s, 20ms);
+    mesh.run_for(19s);
+  }
+  send_audio(1s, 20ms);
+  EXPECT_EQ(count_bad_windows(), 3);
+}
+
+TEST_F(PausingSenderTest, EachWindowOfAnOutageWithDtxIsBad) {
+  send_audio(800ms, 400ms);
+  mesh.run_for(6s);
+  send_audio(3s, 20ms);
+  set_offline(true);
+  send_audio(30s, 400ms);
+  EXPECT_EQ(count_bad_windows(), 7);
+}
+
+TEST_F(PausingSenderTest, WindowsAreExpectedToBeMissedIfDtxFirstStartsInAnOutage) {
+  send_audio(4s, 20ms);
+  set_offline(true);
+  send_audio(30s, 400ms);
+  const uint32_t bad_window_count = count_bad_windows();
+  EXPECT_GE(bad_window_count, 2);
+  report_expected_failure(bad_window_count < 7, "K964: too few windows are bad if DTX first starts in an outage");
+}
+
 TEST(AudioGapMeterTest, OutageOfASenderOfBatchesCountsWhole) {
   for (const int batch_size : {2, 5, 10, 25}) {
     AudioGapMeter meter;
