@@ -12,6 +12,13 @@ that was not traced. And receipts do not name transit relays: 2 of 216 records o
 **Second attempt.** The SDK remembers whether the last report with receipts had the selected pair, so a report without any changes nothing. A trace showed why the flag was wrong: a new peer that has heard nothing is not yet `peer_silent`.
 `RecordedRouteTest` failed without that.
 
-**What remains.** A route is listed if the peer hears the caller through detours to the same egress for two heartbeats. A full fix needs the delivering route in every receipt. A route that is used for under a second can be missing.
+**Detours to the same egress.** A route was still listed if the peer heard the caller only through them. Among 72 simulated faults of a transit relay or its trunks, 4 showed it: the relay had just died, and the ingress was 70 ms from it.
 
-**Tests.** `HangUpAtStandbyTest.RecordsNoRouteThatWasFirstUsedAfterThePeersClose`, and `RecordedRouteTest`.
+| Option | Result |
+|---|---|
+| The peer reports each route that has delivered | Not built. It adds bytes to reports and heartbeats on every narrow link, and needs new SDKs on both sides. |
+| **Require the answer to a path probe that was sent while the route was in use** | The ingress sends those anyway, and they take no detour. No message changes. |
+
+**Cost.** A route is listed up to a heartbeat later, so one that is used for about a second can be missing. A route around a relay that a caller avoids has no probes, and is listed as before.
+
+**Tests.** `HangUpAtStandbyTest.RecordsNoRouteThatWasFirstUsedAfterThePeersClose`, and `RecordedRouteTest`, whose case of a failed transit relay failed without the last fix.

@@ -159,6 +159,8 @@ struct CallerDetails {
   Duration silence_duration{};
   // See CallerHeartbeat.
   bool reaches_peer = false;
+  // See PathSelector::find_route_alive_time.
+  std::optional<Instant> route_alive_time;
   // Packets were recently policed, and not just after a change of the rates.
   bool exceeds_ticket = false;
 };

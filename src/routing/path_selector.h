@@ -61,6 +61,8 @@ class PathSelector {
   // The send time of the newest probe that egress has answered, on any path. Only the egresses of flows that enter here
   // are probed; for any other it is kDistantPast.
   Instant get_egress_alive_time(RelayId egress) const;
+  // The send time of the newest probe that route has answered. nullopt if route is no candidate, and so has no probes.
+  std::optional<Instant> find_route_alive_time(const Route& route) const;
   bool offers_duplicates() const { return config_.offer_duplicates; }
   void record_probe_result(Instant now, const PathProbeResult& result);
   std::vector<Route> collect_suspect_groups(Instant now) { return silent_routes_.collect_suspect_groups(now); }

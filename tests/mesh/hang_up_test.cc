@@ -695,6 +695,31 @@ TEST(RecordedRouteTest, OmitsARouteToAnEgressThatReceivesNothing) {
   EXPECT_EQ(false_count, 0);
 }
 
+// K845. The ingress learns of the failure late, and the relay before the failed one takes a detour meanwhile.
+TEST(RecordedRouteTest, OmitsARouteThroughAFailedTransitRelay) {
+  for (const Duration start_delay : {0ms, 150ms, 300ms}) {
+    MemoryMesh mesh{std::vector<RelayConfig>(4)};
+    bool has_failed = false;
+    mesh.filter = [&](MemoryMesh::Datagram& datagram) {
+      const auto has_end = [&](RelayId id) {
+        return datagram.source == mesh.get_address(id) || datagram.destination == mesh.get_address(id);
+      };
+      if (has_end(1) && has_end(3)) datagram.arrival_time += 70ms;
+      if (has_end(4)) datagram.arrival_time += has_end(1) ? 90ms : has_end(2) ? 10ms : 0ms;
+      return !(has_end(1) && has_end(2)) && !(has_failed && has_end(3));
+    };
+    mesh.run_for(8s);
+    has_failed = true;
+    mesh.run_for(start_delay);
+    const auto [caller, peer] = mesh.add_call(5);
+    mesh.run_for(5s);
+    mesh.close_caller(caller);
+    mesh.run_for(100ms);
+    EXPECT_THAT(mesh.get_relay(1).build_load_report().ended_calls.at(0).session.routes,
+                testing::ElementsAre(Route{1, 4, 2}));
+  }
+}
+
 TEST(LocationStoreTest, WithdrawalOfAHangUpOutlastsTheSuccessorsLocation) {
   LocationStore store(1);
   const Instant start_time{1000s};

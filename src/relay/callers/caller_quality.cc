@@ -168,6 +168,7 @@ CallerDetails CallerSession::get_details() const {
           .quality = heartbeat_.quality,
           .silence_duration = get_silence_duration(),
           .reaches_peer = heartbeat_.reaches_peer,
+          .route_alive_time = worker_.paths.find_route_alive_time(route_),
           .exceeds_ticket = worker_.now - excess_time_ < kExcessLifetime};
 }
 

@@ -20,8 +20,13 @@ void SessionRecorder::record_state(Instant now, const CallerDetails& details) {
   const auto time_ms = static_cast<uint32_t>(std::max<int64_t>((now - start_time_) / 1ms, summary_.duration_ms));
   // A route that the ingress has merely tried is not in use at two heartbeats that both show delivery.
   const Route route = details.reaches_peer ? details.route : Route{};
-  if (std::exchange(previous_route_, route) == route && !route.empty() && !summary_.routes.contains(route))
+  if (std::exchange(previous_route_, route) != route) {
+    route_start_time_ = now;
+  } else if (!route.empty() && !summary_.routes.contains(route) &&
+             // The peer may hear only detours, which no probe takes.
+             details.route_alive_time.value_or(now) >= route_start_time_) {
     summary_.routes.push_back(route);
+  }
   if (details.degraded) record_degradation({.reason = details.reason, .start_ms = time_ms, .end_ms = time_ms});
   const auto record_shedding = [&](SheddingSite site, size_t layer_count) {
     // The ticket does not tell which layers the other participant sends.

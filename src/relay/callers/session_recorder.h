@@ -23,6 +23,8 @@ class SessionRecorder {
   const uint64_t initial_downlink_bytes_;
   const uint64_t initial_policed_packets_;
   Route previous_route_;
+  // The first heartbeat of the series that has had previous_route_.
+  Instant route_start_time_;
   SessionSummary summary_;
 };
 
