@@ -13,6 +13,16 @@ constexpr size_t kMaxDrainingSocketCount = 9;
 // A relay has ended a silent stream by then.
 constexpr Duration kDrainTimeout = 15s;
 constexpr Duration kDrainInterval = 50ms;
+// Kernels repeat a SYN at multiples of this after the first, or slightly later.
+constexpr Duration kSynInterval = 1s;
+// From a round trip of the slowest usable link after a SYN, until shortly before the next.
+constexpr Duration kMinLostSynAge = 600ms;
+constexpr Duration kMaxLostSynAge = 950ms;
+
+bool is_last_syn_lost(Duration dial_age) {
+  const Duration syn_age = dial_age % kSynInterval;
+  return syn_age >= kMinLostSynAge && syn_age <= kMaxLostSynAge;
+}
 
 // Discards some input. Returns true at its end, or after an error.
 bool has_input_ended(int fd) {
@@ -55,11 +65,32 @@ void SocketSource::release_socket(FileDescriptor socket) {
 void SocketSource::drain_socket(FileDescriptor socket) {
   // Without spare sockets, the application configures none.
   if (spare_sockets_.empty() || shutdown(socket.get(), kShutDownOutput) != 0) return release_socket(std::move(socket));
-  if (draining_sockets_.size() == kMaxDrainingSocketCount) {
-    release_socket(std::move(draining_sockets_.front().socket));
-    draining_sockets_.erase(draining_sockets_.begin());
-  }
-  draining_sockets_.push_back({std::move(socket), read_boot_clock() + kDrainTimeout});
+  add_draining_socket({std::move(socket), read_boot_clock() + kDrainTimeout});
+}
+
+void SocketSource::drain_unanswered_socket(FileDescriptor socket, Instant dial_time) {
+  const Instant now = read_boot_clock();
+  if (spare_sockets_.empty() || is_last_syn_lost(now - dial_time)) return release_socket(std::move(socket));
+  add_draining_socket({std::move(socket), now + kDrainTimeout, dial_time});
+}
+
+void SocketSource::add_draining_socket(DrainingSocket entry) {
+  draining_sockets_.push_back(std::move(entry));
+  if (draining_sockets_.size() <= kMaxDrainingSocketCount) return;
+  // An established connection is sure to get further segments.
+  const auto evicted =
+      std::ranges::min_element(draining_sockets_, {}, [](const DrainingSocket& other) { return !other.dial_time; });
+  release_socket(std::move(evicted->socket));
+  draining_sockets_.erase(evicted);
+}
+
+bool SocketSource::poll_socket(Instant now, DrainingSocket& entry) {
+  const int fd = entry.socket.get();
+  if (now >= entry.deadline || has_input_ended(fd)) return false;
+  if (!entry.dial_time) return true;
+  if (read_tcp_state(fd).min_round_trip_time == 0us) return !is_last_syn_lost(now - *entry.dial_time);
+  entry.dial_time.reset();
+  return shutdown(fd, kShutDownOutput) == 0;
 }
 
 bool SocketSource::poll_draining_sockets() {
@@ -68,7 +99,7 @@ bool SocketSource::poll_draining_sockets() {
   if (now < next_drain_time_) return true;
   next_drain_time_ = now + kDrainInterval;
   for (DrainingSocket& entry : draining_sockets_) {
-    if (now >= entry.deadline || has_input_ended(entry.socket.get())) release_socket(std::move(entry.socket));
+    if (!poll_socket(now, entry)) release_socket(std::move(entry.socket));
   }
   std::erase_if(draining_sockets_, [](const DrainingSocket& entry) { return !entry.socket.is_open(); });
   return !draining_sockets_.empty();

@@ -29,6 +29,9 @@ class SocketSource {
   // Ends the output of a connected TCP socket, and releases it once the remote end has closed too. The kernel would
   // answer a segment for a closed socket with a reset that has none of its configuration.
   void drain_socket(FileDescriptor socket);
+  // The same for a socket that began to connect at dial_time, on the boot clock, and has no answer yet. Unless one
+  // arrives, it is released once its last SYN is old enough to have been lost.
+  void drain_unanswered_socket(FileDescriptor socket, Instant dial_time);
   // Returns whether any socket is still draining.
   bool poll_draining_sockets();
   // A spare socket may still be bound from its previous use, to the same ip.
@@ -46,7 +49,13 @@ class SocketSource {
   struct DrainingSocket {
     FileDescriptor socket;
     Instant deadline;
+    // Set until the connection is established.
+    std::optional<Instant> dial_time;
   };
+
+  void add_draining_socket(DrainingSocket entry);
+  // Returns whether entry must stay open.
+  static bool poll_socket(Instant now, DrainingSocket& entry);
 
   std::function<void(int fd)> configure_socket_;
   bool is_configuring_ = true;

@@ -6,6 +6,7 @@
 #include <new>
 
 #include "common/datagram.h"
+#include "net/platform/clock.h"
 #include "net/socket_calls.h"
 
 namespace wovenline {
@@ -82,7 +83,10 @@ SSL_CTX* get_context(TlsEndpoint endpoint) {
 
 // OpenSSL works on memory BIOs here, because its socket BIO would raise SIGPIPE in the application.
 TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller, SocketSource* socket_source)
-    : socket_(std::move(socket)), socket_source_(socket_source), session_(SSL_new(get_context(endpoint)), SSL_free) {
+    : socket_(std::move(socket)),
+      socket_source_(socket_source),
+      open_time_(read_boot_clock()),
+      session_(SSL_new(get_context(endpoint)), SSL_free) {
   if (!session_) throw std::bad_alloc();
   SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   endpoint == TlsEndpoint::kServer ? SSL_set_accept_state(session_.get()) : SSL_set_connect_state(session_.get());
@@ -95,8 +99,10 @@ TlsStream::TlsStream(FileDescriptor socket, TlsEndpoint endpoint, Poller& poller
 TlsStream::~TlsStream() {
   set_poller(nullptr);
   if (socket_source_ == nullptr) return;
-  if (resets_on_close_ || read_min_round_trip_time() == 0us) {
+  if (resets_on_close_) {
     socket_source_->release_socket(std::move(socket_));
+  } else if (read_min_round_trip_time() == 0us) {
+    socket_source_->drain_unanswered_socket(std::move(socket_), open_time_);
   } else {
     socket_source_->drain_socket(std::move(socket_));
   }

@@ -75,6 +75,8 @@ class TlsStream {
 
   FileDescriptor socket_;
   SocketSource* socket_source_;
+  // On the boot clock.
+  const Instant open_time_;
   Poller* poller_ = nullptr;
   bool is_input_suspended_ = false;
   bool watches_output_ = false;

@@ -462,12 +462,15 @@ void TlsTransport::forget_main_stream(Peer& peer) {
 void TlsTransport::abort_stalled_streams() {
   const auto is_stalled = [](const Stream& stream) { return stream.tls && stream.tls->has_retransmission_timeout(); };
   for (auto& [remote, peer] : peers_) {
-    if (std::ranges::none_of(peer.streams, is_stalled)) continue;
-    for (const Stream& stream : peer.streams) {
-      if (stream.tls) stream.tls->enable_reset_on_close();
-    }
-    close_stream(peer);
+    if (std::ranges::any_of(peer.streams, is_stalled)) abort_streams(peer);
   }
+}
+
+void TlsTransport::abort_streams(Peer& peer) {
+  for (const Stream& stream : peer.streams) {
+    if (stream.tls) stream.tls->enable_reset_on_close();
+  }
+  close_stream(peer);
 }
 
 void TlsTransport::close_all_streams() {
@@ -481,7 +484,10 @@ void TlsTransport::remove_idle_peers(Instant now) {
       // The backoff is for a server that refuses or is stalled, not for a network that is out.
       const TlsStream* newest_stream = (peer.replacement ? peer.replacement : peer.get_stream().tls).get();
       if (newest_stream != nullptr && is_unanswered(*newest_stream)) peer.next_dial_time = kDistantPast;
-      close_stream(peer);
+      // The kernel would retransmit for minutes, also once the caller has closed its socket. See SocketSource.
+      const bool is_caller_silent =
+          config_.endpoint == TlsEndpoint::kServer && now - peer.last_receive_time > config_.idle_timeout;
+      is_caller_silent ? abort_streams(peer) : close_stream(peer);
     }
     entry =
         peer.get_stream().tls || now < peer.next_dial_time + kMaxDialInterval ? std::next(entry) : peers_.erase(entry);

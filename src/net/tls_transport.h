@@ -155,6 +155,8 @@ class TlsTransport {
   bool assign_stream(NetworkPath& path, uint64_t id, Transport transport);
   // Closing the main stream closes all.
   void close_stream(Peer& peer, Transport transport = Transport::kTls);
+  // Closes all streams of peer, and discards what the kernel holds of them.
+  void abort_streams(Peer& peer);
   void forget_main_stream(Peer& peer);
   void remove_idle_peers(Instant now);
 

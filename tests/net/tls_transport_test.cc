@@ -376,6 +376,60 @@ class TlsTransportQueueTest : public TlsTransportTest {
   FileDescriptor original_network_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
 };
 
+// K732. A reset for a closed socket has none of its configuration.
+TEST_F(TlsTransportQueueTest, ConfiguredDialThatIsAbandonedCausesNoReset) {
+  SocketSource source;
+  source.reserve_sockets(AF_INET, SOCK_STREAM, 1);
+  source.stop_configuring();
+  // The kernel keeps the least round trip of the spare socket's previous connection.
+  const FileDescriptor other_listener = open_tcp_listener({address.ip});
+  const KernelAddress other_address = to_kernel_address(get_bound_address(other_listener.get()), AF_INET);
+  FileDescriptor spare_socket = source.take_socket(AF_INET, SOCK_STREAM);
+  std::ignore = connect(spare_socket.get(), &other_address.generic, other_address.get_size());
+  ASSERT_TRUE(wait_until_readable(other_listener.get(), 20s));
+  source.release_socket(std::move(spare_socket));
+  Endpoint caller{{.socket_source = &source}};
+  // The SYN passes at once, and its answer waits for over 100 ms.
+  run_command("tc qdisc add dev lo root tbf rate 4kbit burst 80 limit 1000");
+  caller.transport.queue_datagram(now, path, to_bytes("hello"));
+  caller.transport.close_all_streams();
+  source.poll_draining_sockets();
+  // A connection is accepted only if the caller's kernel has acknowledged that answer.
+  EXPECT_TRUE(wait_until_readable(server.poller.get_fd(), 5s));
+  run_command("tc qdisc del dev lo root");
+  EXPECT_TRUE(process_until([&] { return !source.poll_draining_sockets(); }));
+}
+
+// K732. The caller's socket may be closed when its outage ends, and would answer each segment with a reset.
+TEST_F(TlsTransportTest, ServerDiscardsTheOutputOfAStreamThatHasFallenSilent) {
+  const FileDescriptor connection = open_idle_connection(INADDR_LOOPBACK);
+  now += 4s;
+  server.process_events(now);
+  ASSERT_TRUE(wait_until_readable(connection.get(), 20s));
+  char byte = 0;
+  ASSERT_EQ(recv(connection.get(), &byte, 1, 0), -1);
+  EXPECT_EQ(errno, ECONNRESET);
+}
+
+TEST_F(TlsTransportQueueTest, ResetIsExpectedIfTheAnswerToAnAbandonedDialIsLate) {
+  SocketSource source;
+  source.reserve_sockets(AF_INET, SOCK_STREAM, 1);
+  Endpoint caller{{.socket_source = &source}};
+  run_command(
+      "nft 'add table ip test; add chain ip test input { type filter hook input priority 0; }; "
+      "add rule ip test input tcp flags == syn | ack drop'");
+  caller.transport.queue_datagram(now, path, to_bytes("hello"));
+  caller.transport.close_all_streams();
+  ASSERT_TRUE(wait_until([&] { return !source.poll_draining_sockets(); }));
+  run_command("nft 'flush chain ip test input; add rule ip test input tcp flags rst counter'");
+  report_expected_failure(
+      wait_until([] {
+        // NOLINTNEXTLINE(cert-env33-c, concurrency-mt-unsafe): as in run_command.
+        return std::system("nft list table ip test | grep -q 'packets [1-9]'") == 0;
+      }),
+      "K732: the kernel resets a repeated answer to an abandoned dial, without the socket's configuration");
+}
+
 TEST_F(TlsTransportQueueTest, DiscardsVideoBehindASuddenQueueAndKeepsItOffTheMainStream) {
   connect_video_stream();
   const NetworkPath main_source = server.last_source;

@@ -91,6 +91,8 @@ TcpState read_tcp_state(int fd) {
   socklen_t size = sizeof info;
   getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
   const uint32_t unsent_count = (info.tcpi_notsent_bytes + kMaxDatagramSize / 2) / kMaxDatagramSize;
+  // disconnect_socket resets the smoothed round trip, but not the least one.
+  const bool has_round_trip_time = info.tcpi_rtt != 0 && info.tcpi_min_rtt != UINT32_MAX;
   return {.acknowledged_size = info.tcpi_bytes_acked,
           .received_size = info.tcpi_bytes_received,
           .segment_size = info.tcpi_snd_mss,
@@ -102,7 +104,7 @@ TcpState read_tcp_state(int fd) {
           .has_retransmission_timeout = info.tcpi_retransmits > 0,
           .round_trip_time = Duration{info.tcpi_rtt},
           .round_trip_variation = Duration{info.tcpi_rttvar},
-          .min_round_trip_time = Duration{info.tcpi_min_rtt == UINT32_MAX ? 0 : info.tcpi_min_rtt},
+          .min_round_trip_time = Duration{has_round_trip_time ? info.tcpi_min_rtt : 0},
           .time_since_acknowledgement = std::chrono::milliseconds(info.tcpi_last_ack_recv),
           .time_since_send = std::chrono::milliseconds(info.tcpi_last_data_sent)};
 }
