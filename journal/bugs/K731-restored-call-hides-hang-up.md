@@ -11,4 +11,19 @@ The first version waited for the reason `peer_silent`, and failed the original c
 
 **Test.** `RelayMembershipTest.RestoredCallEndsOnlyIfItsCallerHasMissedAHangUp`.
 
-**Cost.** `GET` gives 200 for up to 13 s, and the call gets a second record. Only the leader that saw the close knows of it, so after an election the caller still stays at `peer_silent`.
+**Cost.** `GET` gives 200 for up to 13 s, and the call gets a second record.
+
+## After an election
+
+Only the leader that saw the close knew of it, so after an election the caller still stayed at `peer_silent`.
+
+| Option | Result |
+|---|---|
+| Store the hang-up in the call's record | Not built. A control node of 0.3.0 refuses a record with an unknown marker, and each close would cost a write. |
+| **Followers keep it too** | They get the same reports, and a new leader keeps what it has learnt as a follower. |
+
+**Cost.** A follower looks up each listed call, as the leader does. That was not measured.
+
+**Test.** `RelayMembershipTest.HangUpBeforeAnElectionEndsARestoredCallUnlessItWasOpenedAgain`, which failed without the fix.
+
+**What remains.** A leader that has restarted since the hang-up, or missed its report, does not know of it (the expected failure `RelayMembershipTest.HangUpBeforeAnElectionIsExpected*`).

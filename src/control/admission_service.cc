@@ -133,7 +133,7 @@ class AdmissionService::Implementation {
 
   // Restarts the call's idle timeout. What this node saw as an earlier leader is out of date.
   CallActivity& refresh_activity(Instant now, const CallEntry& entry) const {
-    if (entry.activity.last_active_time < leader_since) entry.activity = {};
+    if (entry.activity.last_active_time < leader_since) entry.activity = {.hang_up = entry.activity.hang_up};
     entry.activity.last_active_time = now;
     return entry.activity;
   }
@@ -351,7 +351,7 @@ class AdmissionService::Implementation {
     for (const CallQuality& quality : report.ended_calls) {
       if (quality.session.end != SessionEnd::kClosed) continue;
       if (const CallEntry* entry = ledger.get_calls().find_by_id(quality.call_id)) {
-        record_close(now, *entry, get_event_time(report.contact.id, quality.session.age_ms));
+        if (leader_since) record_close(now, *entry, get_event_time(report.contact.id, quality.session.age_ms));
         entry->activity.hang_up = RecentHangUp(quality.participant);
       }
     }
@@ -359,6 +359,20 @@ class AdmissionService::Implementation {
       if (const CallEntry* entry = ledger.get_calls().find_by_id(change.call_id))
         entry->activity.hang_up.record_status_change(now, change);
     }
+  }
+
+  // For a follower, which may be the leader by the time that a call is restored.
+  void follow_hang_ups(Instant now, const LoadReport& report) {
+    for (std::span calls = report.active_calls; !calls.empty(); calls = calls.subspan(1)) {
+      prefetch_later_calls(ledger.get_calls(), calls);
+      const CallId call_id = calls.front().call_id;
+      if (const CallEntry* entry = ledger.get_calls().find_by_id(call_id)) {
+        entry->activity.hang_up.count_listing(false);
+      } else if (const CallEntry* released = ledger.get_released_calls().find_by_id(call_id)) {
+        released->activity.hang_up.count_listing(true);
+      }
+    }
+    match_hang_ups(now, report);
   }
 
   // A call that the ledger lacks is revoked only after a confirmation: a deposed leader lacks the newest calls.
@@ -641,7 +655,10 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
     add_session(now, {report.contact.id, self.get_event_time(report.contact.id, quality.session.age_ms), quality});
   self.turn_callers.record_report(now, report);
   self.held_calls.record_report(now, report);
-  if (!is_leader()) return std::nullopt;
+  if (!is_leader()) {
+    self.follow_hang_ups(now, report);
+    return std::nullopt;
+  }
   self.membership.register_report(report);
   self.match_active_calls(now, report);
   // A deposed leader has an older policy, and gets no confirmation.

@@ -15,7 +15,7 @@ inline constexpr size_t kShardCount = 4096;
 // Enough iterations of a loop over calls to cover a read from memory.
 inline constexpr size_t kCallPrefetchDistance = 8;
 
-// Where relays last reported a call. Only the leader keeps it, and it is never stored.
+// Where relays last reported a call. It is never stored, and a follower keeps only hang_up.
 struct CallActivity {
   Instant last_active_time = kDistantPast;
   // When this leader admitted the call, or a caller closed it. kDistantPast if a relay has listed it since.

@@ -116,6 +116,32 @@ TEST_F(RelayMembershipTest, CallThatMovesBehindAPartitionIsExpectedToBeUnknownUn
   EXPECT_TRUE(has_call("one"));
 }
 
+// K731. The next leader is a follower at the hang-up.
+TEST_F(RelayMembershipTest, HangUpBeforeAnElectionEndsARestoredCallUnlessItWasOpenedAgain) {
+  mesh_.set_running(2, false);
+  run_for(config_.get_relay_expiry_timeout() + 3s);
+  for (const bool is_reopened : {false, true}) {
+    const CallRecord record = execute_request(make_put("one")).record;
+    LoadReport& report = mesh_.get_report(1);
+    service_->step_down();
+    report.active_calls = {{record.call_id}};
+    report.ended_calls = {{record.call_id, 1}};
+    run_for(is_reopened ? 60s : 10s);
+    report.active_calls = {};
+    service_->become_leader(now_);
+    run_for(40s);
+    ASSERT_FALSE(has_call("one"));
+    report.active_calls = {{record.call_id}};
+    run_for(8s);
+    ASSERT_TRUE(has_call("one"));
+    report.status_changes = {{record.call_id, 0, StatusReason::kNoRelay}};
+    run_for(kLoadReportInterval);
+    report.status_changes = {};
+    run_for(14s);
+    EXPECT_EQ(has_call("one"), is_reopened);
+  }
+}
+
 TEST_F(RelayMembershipTest, HangUpBeforeAnElectionIsExpectedToBeHiddenByARestoration) {
   mesh_.set_running(2, false);
   run_for(config_.get_relay_expiry_timeout() + 3s);
