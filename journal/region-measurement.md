@@ -13,6 +13,6 @@ The probes leave evenly over 240 ms, because a burst of 40 would queue for 69 ms
 Each region's three probes go to different relays, so a stale list still works.
 
 Simulated, in `region_meter_test.cc`: with 40 regions 10 ms apart on that uplink, the nearest is found at each list index, also with two of its three relays dead. At 15% loss each way, all three
-exchanges fail with a probability of 2.1%, and the second nearest is then chosen. On real processes, round trips of 20 and 80 ms read 20.3 to 21.5 and 80.2 to 81.2 ms, natively, under qemu and Wine, and from Java.
+exchanges fail with a probability of 2.1%, so a silent region [gets two more](bugs/K1025-loss-hides-the-nearest-region.md). On real processes, round trips of 20 and 80 ms read 20.3 to 21.5 and 80.2 to 81.2 ms, natively, under qemu and Wine, and from Java.
 
 **Limits.** A radio that takes over 400 ms to wake gives an empty result. The least round trip ignores a region's loss.

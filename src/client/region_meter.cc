@@ -7,6 +7,8 @@ namespace {
 
 // The probes leave evenly over this time, since a burst would queue on a narrow uplink and favour the first regions.
 constexpr Duration kSendingTime = 240ms;
+// Further rounds at the same pace, for the regions that have not answered. At 15% loss, three rounds miss 2% of them.
+constexpr size_t kRetryRoundCount = 2;
 
 }  // namespace
 
@@ -21,7 +23,8 @@ Instant RegionMeter::poll(Instant now, DatagramSink& sink) {
 }
 
 Instant RegionMeter::get_next_send_time() const {
-  if (sent_count_ == get_probe_count()) return kNever;
+  const bool has_silent_region = min_round_trip_times_.size() < regions_.size();
+  if (sent_count_ >= get_probe_count() + (has_silent_region ? kRetryRoundCount * regions_.size() : 0)) return kNever;
   return start_time_ + Duration{kSendingTime * sent_count_ / get_probe_count()};
 }
 
@@ -30,6 +33,7 @@ void RegionMeter::send_probe(Instant now, DatagramSink& sink) {
   const size_t offset = sent_count_++ % regions_.size();
   // The order alternates, so that a queue that grows or drains favours neither end of the list for long.
   const size_t region_index = round_index % 2 == 0 ? offset : regions_.size() - 1 - offset;
+  if (round_index >= kRegionProbeRoundCount && min_round_trip_times_.contains(region_index)) return;
   const auto token = entropy_.draw_integer();
   pending_probes_[token] = {region_index, now};
   const auto& relays = regions_[region_index].relays;

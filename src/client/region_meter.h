@@ -34,6 +34,7 @@ class RegionMeter {
     Instant send_time;
   };
 
+  // Of the rounds that every region gets.
   size_t get_probe_count() const { return kRegionProbeRoundCount * regions_.size(); }
   Instant get_next_send_time() const;
   void send_probe(Instant now, DatagramSink& sink);
@@ -41,6 +42,7 @@ class RegionMeter {
   const std::vector<ProbedRegion> regions_;
   const Instant start_time_;
   EntropySource& entropy_;
+  // Includes the probes that a further round has skipped.
   size_t sent_count_ = 0;
   // By token.
   std::map<uint64_t, PendingProbe> pending_probes_;

@@ -83,6 +83,20 @@ TEST(RegionMeter, RarelyMissesTheNearestRegionAt15PercentLoss) {
   EXPECT_LT(miss_count, 20);
 }
 
+// K1025. All five exchanges are lost with a probability of 0.16%.
+TEST(RegionMeter, ProbesASilentRegionAgain) {
+  int miss_count = 0;
+  for (uint64_t seed = 0; seed < 4000; ++seed) {
+    ProbedNetwork network;
+    network.region_count = 4;
+    network.random = Random(seed);
+    network.loss_fraction = 0.15;
+    const std::vector<RegionRoundTrip> results = network.measure_regions();
+    miss_count += results.empty() || results[0].name != "0";
+  }
+  EXPECT_LT(miss_count, 20);
+}
+
 TEST(RegionMeter, EndsWithTheLastReplyAndOmitsSilentRegions) {
   ProbedNetwork answering_network;
   answering_network.region_count = 2;
