@@ -70,7 +70,7 @@ Payloads are opaque, and existing applications mark no key frames.
 | The frame after a request is a key frame | Wrong for an encoder that ignores requests, whose freezes are the longest. |
 | A frame of several packets and 2.5 times the recent mean | Chosen, and labelled as estimated. A stream without such frames counts as independent frames, which is the earlier rule. |
 
-The ratio was not checked against real encoders.
+The ratio finds [only half of the key frames of real encoders](bugs/K258-unmarked-key-frames.md), so it is lower after a request.
 
 ## Key-frame requests
 

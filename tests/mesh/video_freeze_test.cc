@@ -1,7 +1,9 @@
 // Freezes and key-frame requests after the loss of single video frames.
 #include <gtest/gtest.h>
 
+#include "flow/key_frame_detector.h"
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -99,6 +101,25 @@ TEST_P(VideoFreezeTest, IgnoredRequestIsRepeatedUntilAKeyFrameArrives) {
   send_key_frame();
   send_frames(8s);
   EXPECT_EQ(count_requests(), 3);
+}
+
+// K258. Real-time VP8 often makes key frames of under twice the mean size.
+TEST_P(VideoFreezeTest, SmallKeyFrameThatAnswersARequestEndsTheFreeze) {
+  lose_frame();
+  send_frames(600ms);
+  ASSERT_EQ(count_requests(), 1);
+  send_frame(4, {}, GetParam());
+  send_frames(8s);
+  EXPECT_EQ(count_requests(), 1);
+  EXPECT_NEAR(close_receiver().video_freeze_ms, 680, 45);
+}
+
+TEST(KeyFrameDetectorTest, SmallKeyFrameIsExpectedToBeMissedWithoutARequest) {
+  KeyFrameDetector detector;
+  ASSERT_TRUE(detector.classify_frame(12'000, 10, false));
+  for (int index = 0; index < 30; ++index) ASSERT_FALSE(detector.classify_frame(3000, 3, false));
+  report_expected_failure(!detector.classify_frame(6000, 5, false),
+                          "K258: an unmarked key frame of twice the mean size is missed unless it was requested");
 }
 
 TEST_P(VideoFreezeTest, LossOfTheLastFrameCausesOneRequest) {
