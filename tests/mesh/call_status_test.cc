@@ -248,8 +248,8 @@ TEST(RestartStatusTest, CallerThatHearsItsPeerLateIsDegradedForTwoSeconds) {
   // The relay withholds the peer's packets until the predecessor has stopped answering.
   caller.client.reset();
   const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
-  mesh.filter = [&, end_time = mesh.get_time() + 600ms](const MemoryMesh::Datagram& datagram) {
-    return datagram.source != peer.address || mesh.get_time() >= end_time;
+  mesh.filter = [&, address = peer.address, end_time = mesh.get_time() + 600ms](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != address || mesh.get_time() >= end_time;
   };
   Duration degraded_time{};
   for (int step = 0; step < 400; ++step) {
@@ -269,8 +269,9 @@ TEST(ResumedPeerTest, DoesNotDegradeACallWithoutAudio) {
   std::unique_ptr<Client> suspended_client = std::move(peer.client);
   mesh.run_for(8s);
   peer.client = std::move(suspended_client);
-  mesh.filter = [&, end_time = mesh.get_time() + 300ms](const MemoryMesh::Datagram& datagram) {
-    return datagram.source != caller.address || mesh.get_time() >= end_time;
+  mesh.filter = [&, address = caller.address,
+                 end_time = mesh.get_time() + 300ms](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != address || mesh.get_time() >= end_time;
   };
   for (int step = 0; step < 300; ++step) {
     mesh.run_for(10ms);

@@ -82,8 +82,8 @@ TEST(IdleSuccessorTest, ResumedPredecessorDoesNotBecomeCurrent) {
   std::unique_ptr<Client> suspended_client = std::move(predecessor.client);
   MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {3}, {2}));
   successor.payload_sizes = {};
-  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
-    if (datagram.source == predecessor.address) return datagram.destination == mesh.get_address(1);
+  mesh.filter = [&, predecessor_address = predecessor.address](const MemoryMesh::Datagram& datagram) {
+    if (datagram.source == predecessor_address) return datagram.destination == mesh.get_address(1);
     return datagram.source != successor.address || datagram.destination != mesh.get_address(1);
   };
   mesh.run_for(30s);
