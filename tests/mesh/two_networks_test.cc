@@ -73,6 +73,42 @@ TEST(DormantNetworkTest, SevenNetworksKeepTheirLinks) {
   EXPECT_EQ(hello_count, 0);
 }
 
+// K950. Only the standby has an IPv6 address. With the parameter, the network might reach IPv4 through NAT64.
+class Ipv6OnlyNetworkTest : public testing::TestWithParam<bool> {};
+
+TEST_P(Ipv6OnlyNetworkTest, HasADormantPathBesideAnIpv4Primary) {
+  const RelayConfig dual_stack_config{
+      .self = {.region = "a", .addresses = {*SocketAddress::parse_text("[fd00::3]:7000")}}};
+  MemoryMesh mesh{{{.self = {.region = "a"}}, {}, dual_stack_config}};
+  MemoryMesh::Caller& caller =
+      mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}), {.first_network = {.has_ipv6 = false}});
+  const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
+  bool is_first_network_up = true;
+  std::set<int64_t> metered_seconds;
+  mesh.filter = [&](MemoryMesh::Datagram& datagram) {
+    const auto has_port = [&](int port) { return datagram.source.port == port || datagram.destination.port == port; };
+    if (!has_port(caller.address.port + MemoryMesh::kNetworkPortStep))
+      return is_first_network_up || !has_port(caller.address.port);
+    metered_seconds.insert(mesh.get_time().time_since_epoch() / 1s);
+    datagram.arrival_time += 25ms;
+    // Every caller of MemoryMesh has an IPv4 address, so the relay would answer from its own.
+    if (datagram.source == mesh.get_address(3)) datagram.source = dual_stack_config.self.addresses.front();
+    return !datagram.source.ip.is_ipv4() || !datagram.destination.ip.is_ipv4();
+  };
+  caller.client->set_network(1, {.has_ipv4 = GetParam(), .is_metered = true});
+  mesh.run_for(10s);
+  metered_seconds.clear();
+  mesh.run_for(60s);
+  EXPECT_LE(metered_seconds.size(), 8);
+  is_first_network_up = false;
+  const size_t delivered_count = caller.deliveries[0].size();
+  EXPECT_EQ(mesh.measure_delivery(caller, peer, 2s)[0], 1);
+  // Of the 120 in that time and one deadline. The last are still on the slower network.
+  EXPECT_GE(caller.deliveries[0].size() - delivered_count, 117);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutIpv4Dials, Ipv6OnlyNetworkTest, testing::Bool());
+
 TEST(DormantNetworkTest, LostHelloIsRepeatedWhileTheRadioIsAwake) {
   MemoryMesh mesh{std::vector<RelayConfig>(1)};
   MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {1}));

@@ -106,12 +106,33 @@ void PathDialler::add_connections(const DialDemand& demand, std::list<LocalNetwo
     if (has_path(carries_call_over_udp)) network.udp_time = context_.now;
     if (network.close_time != kNever) continue;
     if (selected != nullptr) require_relay(*find_relay(selected->relay), network);
+    if (selected != nullptr && selected->carrier.network_id != network.id)
+      require_other_family(*find_relay(selected->relay), network);
     // Another network needs only its path to the selected relay, unless that does not end an outage.
     if (selected == nullptr || selected->carrier.network_id == network.id || demand.searches_all_networks ||
         demand.selected->get_outage_duration() >= kDialTimeout)
       add_standbys(network);
   }
   request_contacts();
+}
+
+// A network with an IPv6 address counts as having IPv4 too, so only a dial shows whether it has NAT64.
+void PathDialler::require_other_family(const RelayRow& selected, LocalNetwork& network) {
+  const auto has_valid_path = [&](const RelayRow& relay) {
+    return has_path([&](const AccessPath& path) {
+      return path.relay == relay.contact.id && path.carrier.network_id == network.id && path.is_valid() &&
+             !path.cost.is_closing;
+    });
+  };
+  const bool is_ipv4 = !selected.contact.has_family(true);
+  if (selected.contact.has_family(is_ipv4) || !(is_ipv4 ? network.config.has_ipv4 : network.config.has_ipv6) ||
+      has_valid_path(selected))
+    return;
+  const RelayRow& best = *std::ranges::min_element(relays_, {}, [&](const RelayRow& relay) {
+    return std::tuple(!relay.contact.has_family(is_ipv4), !has_valid_path(relay), relay.validator.get_backoff(),
+                      relay.contact.region != context_.get_home_region(), is_stale(relay));
+  });
+  if (best.contact.has_family(is_ipv4)) require_relay(best, network);
 }
 
 void PathDialler::redial_selected(const RelayConnection& selected, std::list<LocalNetwork>& networks) {

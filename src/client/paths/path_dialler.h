@@ -77,6 +77,8 @@ class PathDialler {
   // Whether connection stands for its relay among the standbys.
   bool covers_relay(const RelayConnection& connection) const;
   void add_standbys(LocalNetwork& network);
+  // Until network reaches selected, keeps a path on it to a relay with the IP family that selected lacks.
+  void require_other_family(const RelayRow& selected, LocalNetwork& network);
   // Keeps or dials paths to relay on network. Returns false if it has none afterwards.
   bool require_relay(const RelayRow& relay, LocalNetwork& network);
   bool allows_tls(const RelayRow& relay, const LocalNetwork& network) const;
