@@ -145,6 +145,8 @@ class LinkSender {
   Instant tail_probe_time_ = kNever;
   // The mean wait from a datagram to the next one, which reveals its loss.
   Duration mean_send_gap_{};
+  // See LinkSummary.
+  Duration audio_slack_ = kUnlimitedDuration;
   uint32_t paced_backlog_bytes_ = 0;
   uint32_t max_queued_bytes_;
   uint8_t tail_probe_count_ = 0;

@@ -115,6 +115,20 @@ TEST_F(AccessLinkTest, AudioResumesWithinASecondOfAFallBehindALongQueue) {
   }
 }
 
+// K1061. The queue drops most of what is in flight, so the audio that follows it is in time.
+TEST_F(AccessLinkTest, FallBehindAQueueBelowTheDeadlineDropsNoTimelyAudio) {
+  constexpr int kSeedCount = 4;
+  double percent_sum = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    simulate_scenario(make_scenario(
+        R"(to = "b", count = 3, video_kbit_s = [400, 900, 2000], access = { delay_ms = 10, capacity_mbit_s = 10 })",
+        R"({ at_s = 1, action = "set_access", group = "main", capacity_mbit_s = 0.3, queue_ms = 300 })", 6,
+        "seed = " + std::to_string(seed)));
+    percent_sum += get_field("/audio/on_time_percent");
+  }
+  EXPECT_GE(percent_sum / kSeedCount, 98.5);
+}
+
 TEST_F(AccessLinkTest, VideoSharesALongQueueWithTcp) {
   simulate_scenario(make_scenario(
       R"(to = "b", count = 1, video_kbit_s = [300, 300], access = { delay_ms = 10, capacity_mbit_s = 3, queue_ms = 200 })",

@@ -40,9 +40,9 @@ TEST(LossyAccessLink, RiseOfKnownRandomLossLeavesRateForRepair) {
 // K106. Neither link holds a copy of each packet beside its other repair. The means include the fall, which costs most.
 TEST(LossyAccessLink, ParityRepairsAudioOnALinkWithoutRoomForCopies) {
   constexpr std::string_view kThinLink = "capacity_mbit_s = 0.135, queue_ms = 100, loss_percent = 5, jitter_ms = 15";
-  EXPECT_GE(measure_mean_on_time_percent(kThinLink, "delay_ms = 40", /*trunk_delay_ms=*/10), 97.5);
+  EXPECT_GE(measure_mean_on_time_percent(kThinLink, "delay_ms = 40", /*trunk_delay_ms=*/10), 98);
   EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.17, queue_ms = 100, loss_percent = 5, jitter_ms = 15"),
-            98);
+            98.3);
 }
 
 // K912. Frames of 10 ms have twice the usual headers, and nearly all loss is the overflow of the short queue.
@@ -77,6 +77,13 @@ access = { delay_ms = 10, capacity_mbit_s = 0.11, queue_ms = 1000, loss_percent 
 )",
                                            "test.toml");
   EXPECT_GE(Simulation(scenario, 1).finish_run()["audio"]["on_time_percent"].get<double>(), 82);
+}
+
+// K1060. The link holds the audio only in batches, and the path leaves no time for a queue of 100 ms.
+TEST(LossyAccessLink, LinkJustBelowTheAudioRateKeepsNoQueueThatMakesAudioLate) {
+  EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.076, queue_ms = 1000, jitter_ms = 10", "delay_ms = 40",
+                                         /*trunk_delay_ms=*/40),
+            55);
 }
 
 // K913. TCP hides the loss, so a path over TLS would look better until its duplicates overflowed the link.

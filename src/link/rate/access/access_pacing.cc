@@ -38,10 +38,15 @@ constexpr Duration kMinBatchingDelay = 120ms;
 constexpr Duration kMinDrainedDelay = 20ms;
 constexpr double kAudioDrainGain = 0.8;
 constexpr Duration kMaxAudioBacklog = 35ms;
-// From this share of the audio's rate on, batching or the error of the capacity may cover the rest, so it takes a
-// longer queue to drop audio. A lossy link needs that time for its repair.
+// From this share of the audio's rate on, batching or the error of the capacity may cover the rest, so a queue of up to
+// the second may stand before audio is dropped. A lossy link needs that time for its repair.
 constexpr double kMinUncertainShare = 0.8;
-constexpr Duration kMinUncertainDrainedDelay = 100ms;
+constexpr Duration kMaxToleratedDelay = 100ms;
+// That queue may take this share of the audio's slack beyond the batches and transmissions of two such links.
+constexpr double kToleratedSlackShare = 0.7;
+constexpr Duration kNarrowPathDelay = 150ms;
+// A measured delay includes the transmission of its own batch.
+constexpr Duration kBatchTransmissionTime = 40ms;
 // Behind a measured queue of this length, what would be late is not sent. The margin is for the jitter and the
 // transmission on both callers' links, and the error of the prediction.
 constexpr Duration kMinLateDelay = 300ms;
@@ -100,20 +105,44 @@ bool needs_audio_pause(const PacingInputs& inputs) {
          !inputs.expects_stalls && !inputs.controller.has_own_queue();
 }
 
-void limit_audio(const PacingInputs& inputs, DataRate capacity, RateDecision& decision) {
-  const Duration delay = inputs.predicted_delay;
-  const DataRate audio_rate = inputs.demand.essential_rate;
+// Audio with less slack than the result would be late behind the link's own queue.
+Duration compute_min_slack(const PacingInputs& inputs, DataRate capacity) {
+  const Duration predicted_delay = inputs.predicted_delay;
+  const Duration measured_delay = inputs.history.get_queue_delay();
   // The first feedback after a fall ends the pause, but shows only the start of the queue. Without a minimum slack, the
-  // pause's whole backlog would leave at once, arrive late, and delay newer audio on both callers' links.
-  const bool follows_fall = inputs.controller.has_own_queue() && inputs.lateness > kMinPauseLateness;
-  if (follows_fall || (delay > kLateDelayMargin && inputs.history.get_queue_delay() > kMinLateDelay))
-    decision.min_slack = std::min(delay + kLateDelayMargin, kDeliveryDeadline);
-  if (capacity >= audio_rate * kMinUnbatchedGain && delay < kMinBatchingDelay) return;
+  // pause's whole backlog would leave at once, arrive late, and delay newer audio on both callers' links. Shorter
+  // queues have dropped much of what is in flight, so predicted_delay is too long for them.
+  const bool follows_deep_fall = inputs.controller.has_own_queue() && inputs.lateness > kDeliveryDeadline;
+  if (follows_deep_fall || (predicted_delay > kLateDelayMargin && measured_delay > kMinLateDelay))
+    return predicted_delay + kLateDelayMargin;
+  // Some audio must be dropped anyway.
+  if (capacity < inputs.demand.essential_rate && predicted_delay > kBatchTransmissionTime)
+    return std::min(predicted_delay, measured_delay) + kLateDelayMargin;
+  return 0us;
+}
+
+// For a capacity below the audio's rate.
+bool needs_audio_drain(const PacingInputs& inputs, DataRate capacity) {
+  Duration tolerated_delay = kMinDrainedDelay;
+  if (capacity >= inputs.demand.essential_rate * kMinUncertainShare && !inputs.history.has_unqueued_loss()) {
+    const auto spare_slack =
+        std::chrono::duration_cast<Duration>((inputs.summary.audio_slack - kNarrowPathDelay) * kToleratedSlackShare);
+    tolerated_delay = std::clamp(spare_slack, kMinDrainedDelay, kMaxToleratedDelay);
+  }
+  // A queue that neither grows nor drains has no known source, and so no predicted delay.
+  const Duration standing_delay =
+      inputs.controller.has_cross_traffic() ? 0us : inputs.history.get_standing_delay() - kBatchTransmissionTime;
+  return std::max(inputs.predicted_delay, standing_delay) >= tolerated_delay;
+}
+
+void limit_audio(const PacingInputs& inputs, DataRate capacity, RateDecision& decision) {
+  const DataRate audio_rate = inputs.demand.essential_rate;
+  decision.min_slack = std::min(compute_min_slack(inputs, capacity), kDeliveryDeadline);
+  if (capacity >= audio_rate * kMinUnbatchedGain && inputs.predicted_delay < kMinBatchingDelay) return;
   decision.batch_delay = decision.control_interval = kAudioBatchDelay;
   // A backlog that never drains would make every packet late.
   decision.max_audio_backlog_bytes = capacity.get_bytes_in(3 * kAudioBatchDelay);
-  const bool may_hold_audio = capacity >= audio_rate * kMinUncertainShare && !inputs.history.has_unqueued_loss();
-  if (capacity >= audio_rate || delay < (may_hold_audio ? kMinUncertainDrainedDelay : kMinDrainedDelay)) return;
+  if (capacity >= audio_rate || !needs_audio_drain(inputs, capacity)) return;
   decision.rate = capacity * kAudioDrainGain;
   decision.audio_lead_bytes = 0;
   decision.burst_bytes = decision.max_audio_backlog_bytes = decision.rate.get_bytes_in(kMaxAudioBacklog);

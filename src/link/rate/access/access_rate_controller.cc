@@ -18,6 +18,8 @@ constexpr Duration kMaxIdleTime = 20ms;
 // Lossy audio alone gives a few datagrams per sample, whose own transmission and jitter can be all of such a delay.
 constexpr Duration kMaxAveragedDelay = 60ms;
 constexpr Duration kCapacityAveragingTime = 500ms;
+// With less loss, following a varying capacity at once saves more audio than steady parity does.
+constexpr double kMinAveragedLoss = 0.04;
 
 // Bursts that arrive this many times faster than the capacity show a link that releases batches, as Wi-Fi power saving
 // does. The wait for a batch lowers the measured rate of a pulse by about the second factor.
@@ -79,8 +81,9 @@ void AccessRateController::record_feedback(Instant now, const LinkFeedback& feed
 
 DataRate AccessRateController::filter_capacity(const AccessMeasurement& measurement, DataRate sample) const {
   const Duration delay = measurement.history.get_standing_delay();
-  if (is_limited_ && !measurement.demand.has_video() && measurement.history.has_unqueued_loss() &&
-      delay < kMaxAveragedDelay && std::max(sample, capacity_) < std::min(sample, capacity_) * kMinFallRatio)
+  if (is_limited_ && !measurement.demand.has_video() &&
+      measurement.history.get_unqueued_loss_fraction() >= kMinAveragedLoss && delay < kMaxAveragedDelay &&
+      std::max(sample, capacity_) < std::min(sample, capacity_) * kMinFallRatio)
     return capacity_ + (sample - capacity_) * measurement.get_step(kCapacityAveragingTime);
   // Behind so short a queue the bottleneck may have idled, so a slightly higher rate that has just passed stands.
   return recent_rate_ < sample * kAudioHeadroom && delay < kMaxIdleTime ? std::max(sample, recent_rate_) : sample;

@@ -7,6 +7,9 @@ namespace {
 
 // Longer than a queue of the link's own making, or a fade, lasts. The clocks drift apart by 1 ms in this time.
 constexpr Duration kMinimumWindow = 5s;
+// Audio that fills a link can keep its queue for longer. This window applies until the second after record_own_queue.
+constexpr Duration kOwnQueueMinimumWindow = 30s;
+constexpr Duration kOwnQueueMemory = 2s;
 // A queue stands once all arrivals of three frame intervals have had this much delay beyond the jitter.
 constexpr Duration kMinQueueDelay = 7ms;
 constexpr Duration kMinSpanDuration = 90ms;
@@ -31,6 +34,8 @@ constexpr Duration kMinTimingError = 300us;
 constexpr int kPeakDelaySampleCount = 500;
 constexpr double kUnqueuedLossSampleCount = 100;
 constexpr double kMinUnqueuedLoss = 0.015;
+// The transmission and the jitter of one datagram on a narrow link.
+constexpr Duration kMaxUnqueuedDelay = 35ms;
 
 // Audio alone makes no burst.
 constexpr double kMinBurstBytes = 600;
@@ -56,7 +61,9 @@ void DeliveryHistory::add_deliveries(std::span<const DatagramDelivery> deliverie
   new_delivery_count_ = deliveries.size();
   if (deliveries.empty()) return;
   for (const DatagramDelivery& delivery : deliveries) {
-    base_delay_.add_sample(delivery.send_time, delivery.get_delay(), kMinimumWindow);
+    const bool has_own_queue = delivery.send_time - own_queue_time_ < kOwnQueueMemory;
+    base_delay_.add_sample(delivery.send_time, delivery.get_delay(),
+                           has_own_queue ? kOwnQueueMinimumWindow : kMinimumWindow);
     if (!empty()) update_unqueued_loss(delivery);
     if (delivery.send_time != burst_start_.send_time) {
       if (!empty()) finish_burst();
@@ -76,7 +83,7 @@ void DeliveryHistory::update_unqueued_loss(const DatagramDelivery& delivery) {
   const DatagramDelivery& previous = get_newest();
   const Duration delay = std::max(get_queue_delay(previous), get_queue_delay(delivery));
   peak_queue_delay_ = std::max(delay, peak_queue_delay_ - peak_queue_delay_ / kPeakDelaySampleCount);
-  if (delay > peak_queue_delay_ / 2) return;
+  if (delay > std::max(peak_queue_delay_ / 2, kMaxUnqueuedDelay)) return;
   const bool follows_loss =
       delivery.delivered_bytes - previous.delivered_bytes < delivery.sent_bytes - previous.sent_bytes;
   unqueued_loss_fraction_ += ((follows_loss ? 1 : 0) - unqueued_loss_fraction_) / kUnqueuedLossSampleCount;

@@ -30,6 +30,8 @@ class DeliveryHistory {
   void add_deliveries(std::span<const DatagramDelivery> deliveries);
   // What the caller's other links sent through the same bottleneck counts in QueuedSpan::throughput.
   void record_external_bytes(Instant now, size_t size);
+  // The newest delivery waited in the link's own queue, which must not become part of the base delay.
+  void record_own_queue() { own_queue_time_ = get_newest().send_time; }
   // While set, a queue counts as standing sooner, at the price of false detections.
   void set_detects_fades(bool detects_fades) { detects_fades_ = detects_fades; }
   bool detects_fades() const { return detects_fades_; }
@@ -48,6 +50,7 @@ class DeliveryHistory {
   // Whether datagrams have recently been lost beside so short a queue that it did not overflow. Unlike the random loss
   // that OverloadLimiter learns, it follows a thin link within a second or two.
   bool has_unqueued_loss() const;
+  double get_unqueued_loss_fraction() const { return unqueued_loss_fraction_; }
   // About a quarter of the range of the random delay.
   Duration get_jitter() const { return jitter_; }
   // The rate at which datagrams that were sent together last arrived. Other traffic cannot come between those.
@@ -73,6 +76,7 @@ class DeliveryHistory {
   RingBuffer<DatagramDelivery> deliveries_;
   RingBuffer<std::pair<Instant, size_t>> external_sends_;
   RecentMinimum base_delay_;
+  Instant own_queue_time_ = kDistantPast;
   Duration standing_delay_{};
   // Of the datagram that had standing_delay_, which includes its transmission.
   uint16_t standing_size_ = 0;
