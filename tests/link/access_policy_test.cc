@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "common/random.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -30,7 +31,8 @@ class AccessRateControllerTest : public testing::Test {
     for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       deliver_feedback();
       const DataRate send_rate = update_send_rate();
-      const auto size = static_cast<uint32_t>(std::clamp(send_rate.get_bytes_in(10ms), 200.0, 1200.0));
+      auto size = static_cast<uint32_t>(std::clamp(send_rate.get_bytes_in(10ms), 200.0, 1200.0));
+      if (max_lossless_size_ > 0) size = std::min<size_t>(size, decision_.rate.max_datagram_size);
       for (credit_bytes_ += send_rate.get_bytes_in(1ms); credit_bytes_ >= size; credit_bytes_ -= size)
         send_datagram(size);
       max_queue_delay = std::max(max_queue_delay, busy_end_time_ - now_);
@@ -48,6 +50,8 @@ class AccessRateControllerTest : public testing::Test {
   Duration delay_ = 30ms;
   Duration jitter_ = 5ms;
   double loss_fraction_ = 0;
+  // If positive, only larger datagrams are lost, and the sender obeys max_datagram_size.
+  uint32_t max_lossless_size_ = 0;
   Instant now_{10s};
   Instant busy_end_time_;
   LinkDecision decision_;
@@ -87,7 +91,8 @@ class AccessRateControllerTest : public testing::Test {
       busy_end_time_ = finish_time;
       last_arrival_time_ = std::max(last_arrival_time_, finish_time + delay_ + random_.draw_duration(0ms, jitter_));
     }
-    in_flight_.push_back({now_, last_arrival_time_, size, is_dropped || random_.draw_chance(loss_fraction_)});
+    in_flight_.push_back({now_, last_arrival_time_, size,
+                          is_dropped || (size > max_lossless_size_ && random_.draw_chance(loss_fraction_))});
     bytes_in_flight_ += size;
   }
 
@@ -137,6 +142,32 @@ TEST_F(AccessRateControllerTest, FastLinkWithJitterIsNotPaced) {
   run_for(30s);
   EXPECT_FALSE(policy_.get_rate_controller().get_capacity());
   EXPECT_EQ(decision_.rate.rate, DataRate());
+}
+
+class LargeDatagramLossTest : public AccessRateControllerTest {
+ protected:
+  // Of a minute, the seconds in which the capacity is below the rate of video.
+  int count_limited_seconds(double loss_fraction) {
+    video_rate_ = DataRate::from_kbit_s(1200);
+    max_lossless_size_ = 500;
+    run_for(3s);
+    loss_fraction_ = loss_fraction;
+    run_for(10s);
+    int limited_count = 0;
+    for (int index = 0; index < 60; ++index) {
+      run_for(1s);
+      if (policy_.get_rate_controller().get_capacity().value_or(kMaxAccessCapacity) < video_rate_) ++limited_count;
+    }
+    return limited_count;
+  }
+};
+
+// K268. A test that reduced the size of datagrams with the rate would end this loss, as it does behind a policer.
+TEST_F(LargeDatagramLossTest, IsNoLimit) { EXPECT_EQ(count_limited_seconds(0.25), 0); }
+
+TEST_F(LargeDatagramLossTest, SevereLossIsExpectedToBecomeALimit) {
+  report_expected_failure(count_limited_seconds(0.3) > 0, "K268: 30% loss of large datagrams is taken for a policer");
+  EXPECT_GE(policy_.get_rate_controller().get_capacity().value_or(kMaxAccessCapacity), video_rate_ * 0.5);
 }
 
 TEST_F(AccessRateControllerTest, QueueOfOtherTrafficDoesNotKeepTheRateBelowTheAudio) {

@@ -93,6 +93,21 @@ TEST(LossyAccessLink, NarrowLinkGetsNoTrialOfTls) {
             91.5);
 }
 
+// K1062. The link holds the audio in batches, but not with copies or with a backlog that TCP retransmits.
+TEST(LossyAccessLink, QueueOfAudioDoesNotCollapseANarrowLinkOverTls) {
+  double sum = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    const std::string text = fmt::format("seed = {}\n{}", seed, R"(duration_s = 14
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 20 }]
+calls = [{ from = "a", to = "b", name = "main", count = 4, tls = true, access = { delay_ms = 30, udp_capacity_mbit_s = 0 } }]
+events = [{ at_s = 1, action = "set_access", group = "main", capacity_mbit_s = 0.1, queue_ms = 200 }]
+)");
+    sum += Simulation(parse_scenario(text, "test.toml"), 1).finish_run()["audio"]["on_time_percent"].get<double>();
+  }
+  EXPECT_GE(sum / kSeedCount, 80);
+}
+
 TEST(LossyAccessLink, CopiesOfAudioDoNotOverloadAPolicer) {
   EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.11, queue_ms = 0, loss_percent = 1, jitter_ms = 5"), 90);
 }

@@ -69,6 +69,8 @@ void pace_at_capacity(const PacingInputs& inputs, DataRate capacity, RateDecisio
       controller.counts_packets()
           ? kMaxDatagramSize
           : std::clamp(size, is_policed ? kMinAccessDatagramSize : kMinDatagramSize, kMaxDatagramSize);
+  if (is_policed && controller.holds_datagram_size())
+    decision.max_datagram_size = std::clamp(inputs.former_datagram_size, decision.max_datagram_size, kMaxDatagramSize);
   if (is_policed) decision.audio_lead_bytes = 0;
   decision.rate = capacity * kPacingGain;
   const auto datagram_bytes = static_cast<double>(decision.max_datagram_size);
@@ -123,16 +125,15 @@ Duration compute_min_slack(const PacingInputs& inputs, DataRate capacity) {
 
 // For a capacity below the audio's rate.
 bool needs_audio_drain(const PacingInputs& inputs, DataRate capacity) {
-  Duration tolerated_delay = kMinDrainedDelay;
-  if (capacity >= inputs.demand.essential_rate * kMinUncertainShare && !inputs.history.has_unqueued_loss()) {
-    const auto spare_slack =
-        std::chrono::duration_cast<Duration>((inputs.summary.audio_slack - kNarrowPathDelay) * kToleratedSlackShare);
-    tolerated_delay = std::clamp(spare_slack, kMinDrainedDelay, kMaxToleratedDelay);
-  }
+  const auto spare_slack =
+      std::chrono::duration_cast<Duration>((inputs.summary.audio_slack - kNarrowPathDelay) * kToleratedSlackShare);
+  const Duration tolerated_delay = std::clamp(spare_slack, kMinDrainedDelay, kMaxToleratedDelay);
+  const bool may_hold_audio =
+      capacity >= inputs.demand.essential_rate * kMinUncertainShare && !inputs.history.has_unqueued_loss();
+  if (inputs.predicted_delay >= (may_hold_audio ? tolerated_delay : kMinDrainedDelay)) return true;
   // A queue that neither grows nor drains has no known source, and so no predicted delay.
-  const Duration standing_delay =
-      inputs.controller.has_cross_traffic() ? 0us : inputs.history.get_standing_delay() - kBatchTransmissionTime;
-  return std::max(inputs.predicted_delay, standing_delay) >= tolerated_delay;
+  return !inputs.controller.has_cross_traffic() &&
+         inputs.history.get_standing_delay() >= tolerated_delay + kBatchTransmissionTime;
 }
 
 void limit_audio(const PacingInputs& inputs, DataRate capacity, RateDecision& decision) {

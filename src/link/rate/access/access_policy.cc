@@ -13,6 +13,8 @@ constexpr Duration kUpdateInterval = 10ms;
 constexpr Duration kUnconstrainedUpdateInterval = 100ms;
 constexpr Duration kDeferredFeedbackTolerance = 5ms;
 constexpr Duration kBaseRoundTripWindow = 10s;
+// Jitter and TCP's retransmissions add this much to the least recent round trip.
+constexpr Duration kMaxUnqueuedRoundTripExcess = 40ms;
 
 // A link is probed for kMinSpareRepairRate once it has carried audio for this long, which is after the burst of a
 // call's start.
@@ -116,9 +118,9 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   last_mile_->last_receive_time_ = std::max(last_mile_->last_receive_time_, summary.last_receive_time);
   if (stream_.track_video_start(summary, has_offered_video_)) get_controller().discard_pending_feedback(now);
 
-  decision.rate = {};
+  const size_t former_datagram_size = std::exchange(decision.rate, {}).max_datagram_size;
   if (!is_standby()) {
-    decide_rate(summary, decision.rate);
+    decide_rate(summary, former_datagram_size, decision.rate);
   } else if (video_demand_ == DataRate()) {
     // The replay of a failover must not wait for the transmission of whole large datagrams on both callers' links.
     decision.rate.max_datagram_size = kMinAccessDatagramSize;
@@ -139,7 +141,11 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
                            .is_measuring = controller.is_probing() || controller.has_own_queue()},
                           decision);
   if (!is_standby()) last_mile_->is_feedback_overdue_ = repair_.is_feedback_overdue();
-  stream_.adjust_decision(summary, video_payload_rate_ == DataRate(), decision);
+  // A queue of audio alone shows a narrow link, which copies would overload.
+  Duration path_round_trip_time = summary.round_trip.get_minimum();
+  if (!controller.has_cross_traffic() && !get_demand().has_video())
+    path_round_trip_time = std::min(path_round_trip_time, get_base_round_trip_time() + kMaxUnqueuedRoundTripExcess);
+  stream_.adjust_decision(summary, path_round_trip_time, video_payload_rate_ == DataRate(), decision);
 
   const bool is_window_binding = summary.backlog_bytes > decision.rate.video_window_bytes / 2;
   const bool is_constrained = !is_standby() && (decision.rate.rate > DataRate() || controller.is_probing() ||
@@ -148,7 +154,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   decision.deferred_feedback_tolerance = is_constrained ? 0ms : kDeferredFeedbackTolerance;
 }
 
-void AccessPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision) {
+void AccessPolicy::decide_rate(const LinkSummary& summary, size_t former_datagram_size, RateDecision& decision) {
   const Instant now = summary.now;
   const AccessDemand& demand = get_demand();
   AccessRateController& controller = get_controller();
@@ -184,7 +190,8 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, RateDecision& decisio
   stream_.is_active() ? update_encoder_rates(now, 0us, 0)
                       : update_encoder_rates(now, queue_delay, summary.backlog_bytes);
   decision.discards_broken_video = true;
-  decide_pacing({summary, controller, history_, demand, predicted_delay, lateness, window_.expects_stalls(now)},
+  decide_pacing({summary, controller, history_, demand, predicted_delay, lateness, window_.expects_stalls(now),
+                 former_datagram_size},
                 decision);
   // Only the pause of audio paces a link without a capacity. The missing feedback then waits in a queue.
   const bool is_paused = !decision.capacity && decision.rate > DataRate();

@@ -242,6 +242,8 @@ void OverloadLimiter::start_round(Test& test, const AccessMeasurement& measureme
   const DataRate min_rate =
       demand.speech_rate * kAudioHeadroom + (keeps_redundancy ? demand.reserved_redundancy_rate : DataRate());
   test.reference = run_;
+  // A policer whose bucket is too small for the datagrams drops more than random loss can.
+  test.holds_datagram_size = demand.has_video() && run_.get_loss_fraction() < kMaxRandomLoss;
   test.rate = std::max(run_.get_delivery_rate() * (gain / (1 - random_loss_fraction_)), min_rate);
   discard_pending_loss(measurement.now);
 }

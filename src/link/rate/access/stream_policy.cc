@@ -31,6 +31,10 @@ constexpr Duration kCongestedBatchDelay = 42ms;
 // spacing keeps the two from meeting the same full queue.
 constexpr Duration kMinCopiedRoundTripTime = 130ms;
 constexpr Duration kCopySpacing = 10ms;
+// Behind the first of queue that audio alone has built, TCP gets no media beside a backlog of this age and size.
+constexpr Duration kMinOverloadDelay = 100ms;
+constexpr Duration kMaxBacklogAge = 500ms;
+constexpr size_t kMaxBacklogBytes = 3000;
 // The larger headers of audio, and TCP's acknowledgements of the other direction.
 constexpr DataRate kOverheadRate = DataRate::from_kbit_s(50);
 // An error of the capacity may explain a lower rate.
@@ -44,7 +48,8 @@ void StreamPolicy::record_feedback(const LinkSummary& summary, const LinkFeedbac
   const Duration delay = feedback.peer_arrival_time - feedback.send_time.time_since_epoch();
   base_one_way_delay_.add_sample(now, delay, kBaseDelayWindow);
   span_bytes_ += feedback.delivered_bytes + feedback.delivered_passive_bytes;
-  if (delay - base_one_way_delay_.get_minimum() > kMinQueueDelay) {
+  queue_delay_ = delay - base_one_way_delay_.get_minimum();
+  if (queue_delay_ > kMinQueueDelay) {
     queue_time_ = now;
   } else if (summary.oldest_unacknowledged_time >= feedback.send_time &&
              feedback.round_trip_time < summary.round_trip.get_minimum() + kRetransmissionMargin) {
@@ -81,7 +86,8 @@ bool StreamPolicy::detect_collapse(const LinkSummary& summary, DataRate video_ra
   return is_stalled_ && lateness > kCollapseTime * (now - queue_time_ < kMaxTcpTimeout ? 1 : 2);
 }
 
-void StreamPolicy::adjust_decision(const LinkSummary& summary, bool is_audio_only, LinkDecision& decision) {
+void StreamPolicy::adjust_decision(const LinkSummary& summary, Duration path_round_trip_time, bool is_audio_only,
+                                   LinkDecision& decision) {
   is_congested_ = is_active_ && (is_audio_only || is_stalled_);
   if (!is_active_) return;
   const Duration round_trip_time = summary.round_trip.get_minimum();
@@ -94,7 +100,12 @@ void StreamPolicy::adjust_decision(const LinkSummary& summary, bool is_audio_onl
   rate.queue_delay = is_closed_ ? 0ms : kMaxTcpTimeout;
   // TCP's stalls make the capacity look lower than it is, so audio yields only to a lasting backlog.
   if (round_trip_time < kDeliveryDeadline) rate.audio_lead_bytes = rate.max_audio_backlog_bytes = kUnlimitedBytes;
-  sends_copies_ = round_trip_time > kMinCopiedRoundTripTime && !is_audio_only;
+  // TCP cannot discard what it has taken, so more audio would only keep the overflowing queue full.
+  const Duration unacknowledged_duration = summary.now - std::min(summary.oldest_unacknowledged_time, summary.now);
+  if (round_trip_time > path_round_trip_time && queue_delay_ > kMinOverloadDelay &&
+      unacknowledged_duration > kMaxBacklogAge && summary.bytes_in_flight > kMaxBacklogBytes)
+    rate.min_slack = kDeliveryDeadline;
+  sends_copies_ = path_round_trip_time > kMinCopiedRoundTripTime && !is_audio_only;
   decision.repair.planning_slack[static_cast<size_t>(TrafficClass::kAudio)] = sends_copies_ ? kUnlimitedDuration : 0ms;
   // TCP loses no acknowledgement.
   decision.acks.sends_redundant_acks = decision.acks.sends_tail_probes = decision.acks.detects_outage_losses = false;

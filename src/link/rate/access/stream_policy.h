@@ -21,8 +21,10 @@ class StreamPolicy {
   // Call next. Returns whether the capacity has fallen far below video_rate, the rate of the layers
   // that are being sent. TCP's retransmissions hide such a capacity from the rate controller.
   bool detect_collapse(const LinkSummary& summary, DataRate video_rate);
-  // Call last in each update. is_audio_only is whether the capacity holds no video.
-  void adjust_decision(const LinkSummary& summary, bool is_audio_only, LinkDecision& decision);
+  // Call last in each update. is_audio_only is whether the capacity holds no video. path_round_trip_time
+  // excludes a queue that audio alone has built.
+  void adjust_decision(const LinkSummary& summary, Duration path_round_trip_time, bool is_audio_only,
+                       LinkDecision& decision);
   RepairPlan plan_repair(const RepairRequest& request) const;
   // rate is what video could use over UDP.
   DataRate limit_video_rate(DataRate rate) const;
@@ -36,6 +38,8 @@ class StreamPolicy {
  private:
   // It includes the offset between the two clocks.
   RecentMinimum base_one_way_delay_;
+  // Of the newest delivery. A stall of a wide link ends with datagrams that have hardly waited.
+  Duration queue_delay_{};
   // When feedback last showed a queue in the sending direction.
   Instant queue_time_ = kDistantPast;
   Instant close_time_ = kDistantPast;
