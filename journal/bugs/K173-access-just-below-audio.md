@@ -86,3 +86,8 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 
 - The first version kept audio limited for 7 to 25 s after a short fall, which is repaired. After a fall of 6 s, the
   first second still has 86%, against 100% before.
+
+## What remains of that second
+
+A trace shows that dropping now ends with the first feedback after the return, about 130 ms later, and costs each link one or two packets. No sender can know sooner, and one that dropped nothing would keep the queue full during the dip.
+The second has 96 to 99.3% on 16 seeds, and under 98% on 2. The expected failure now starts at seed 9, and seeds 1 to 3 keep their bounds.

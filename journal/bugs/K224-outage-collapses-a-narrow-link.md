@@ -74,3 +74,7 @@ The first row then has 930 ms and 1 of 6 seeds, and the second 1,380 ms and 4 of
 
 A model-run test on real processes found the same delay at 8% of access loss. Even with the exemption, 2% of the dials lose three hellos at 15% (calculated), and such a search exceeds a second.
 That is worse than the gap which it shortens, so the change was undone. Not tried: one budget for the repeats of all dials, which would leave a search of few relays fast.
+
+## Pulses after the outage (tried)
+
+A trace showed a pulse into the 250 ms of queue that the search leaves. Suppressing it changed no gap on 8 seeds (1,186 ms). The first hellos alone are 4 kB, or 190 ms of that link.

@@ -18,3 +18,5 @@ and confirmed that limit. The loss was never learned, so the cycle repeated ever
 With the fixes of K106 and K866, the fitting video of the scorecard's `thin_access` rose from 78 to 96% (24 cases), which meets its goal again.
 
 **Test.** `LossyAccessLink.RandomLossOnACappedLinkDoesNotLimitVideo`. Its scenario has 90.6% without the fix, against the bound of 94.
+
+**Cost.** A link whose queue has just drained makes no further rounds, so it can take an overflow for random loss. Switching the rule off changed nothing in 80 simulated falls of capacity. No other cost was measured.

@@ -30,3 +30,12 @@ It was removed, which costs the thin links up to 0.4 points: that case has 89.6%
 While other traffic is suspected, the capacity now stays above the audio's rate. The mean of the longest gaps fell from 370 to 266 ms on 6 seeds.
 
 **Limits of tests.** Undoing these parts lowered three limits that had been set with K106's fix: those of `ParityRepairsAudioOnALinkWithoutRoomForCopies` from 98.3 to 98 and from 98 to 97.5, and the bound of `thin_lossy_access` from 87.7 to 84.6. Before K106's fix that bound was 78.8, and the other test did not exist.
+
+## The point that remained
+
+Switching off one part at a time showed the average of the capacity: a link with 1% of loss and a varying capacity had 92.6% with it, 93.8% without, and 94.0% on 0.3.0 (16 seeds). It now needs 4% of loss without a queue,
+which gives 93.7% against 94.0% on 24 new seeds. 100 kbit/s without loss has 99.55% against 99.54%. [K1060](K1060-tolerated-queue-makes-audio-late.md) has the gaps below the audio's rate.
+
+That loss was also counted too late, because a datagram's own transmission exceeded half of a small peak delay. Up to 35 ms now count as no queue, which gained 0.1 to 0.4 points.
+The limits of `ParityRepairsAudioOnALinkWithoutRoomForCopies` are 98 and 98.3 again. The bound of `thin_lossy_access` is not: its mean is 87.5%, against 88.0% before (8 seeds).
+Counting the loss without a queue as throughput gave it 88.3%, but the varying link 91.3%.

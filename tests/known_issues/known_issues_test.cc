@@ -114,6 +114,8 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple("tests/simulated_system/failover_scenarios/black_holes_behind_access_queues.toml", 77002779, 3),
         std::tuple("tests/known_issues/former_scenarios/short_cuts_behind_a_policer.toml", 1, 3),
         std::tuple("tests/known_issues/former_scenarios/standing_queue_silences_a_downlink.toml", 1, 3),
+        std::tuple("tests/known_issues/scenarios/audio_returns_slowly_after_an_access_dip.toml", 1, 3),
+        std::tuple("tests/known_issues/scenarios/video_calls_share_a_short_packet_queue.toml", 1, 3),
         std::tuple("tests/known_issues/scenarios/audio_overload_hits_old_calls.toml", 1, 3),
         std::tuple("tests/known_issues/scenarios/stalls_during_a_cpu_shortage_hit_all_calls.toml", 6, 3)),
     [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });

@@ -1,0 +1,34 @@
+# K1060: a link just below the audio's rate kept a queue that made its audio late
+
+All figures are simulated. **Found by** a model-run comparison with 0.3.0, as a cost of the change for [K734](K734-messages-displace-audio.md).
+
+**Causes,** from a log of each link's decisions.
+
+1. That change tolerated 100 ms of queue on every path. Two such links and their batches exceed what a long path leaves.
+2. The base delay forgot a queue that had stood for 5 to 10 s, so the link stopped draining it. 0.3.0 has this too.
+3. A queue that neither grows nor drains has no known source, and so counted as none.
+
+**Fix.** The tolerated queue is 70% of the audio's slack beyond 150 ms, between 20 and 100 ms. The standing delay counts beside the predicted one.
+While audio alone has its own queue, the base delay is kept for 30 s. Below the audio's rate, the packets that the queue would make late are dropped first.
+
+| Links, with random queues, delays and loss, 8 seeds: audio, %; mean of the longest gaps, s | 0.3.0 | Before | After |
+|---|---|---|---|
+| 55 kbit/s | 29.2; 5.7 | 29.6; 5.5 | 34.8; 3.8 |
+| 64 kbit/s | 62.2; 4.0 | 57.9; 4.0 | 64.8; 1.9 |
+| 70 kbit/s | 74.8; 1.8 | 71.8; 1.7 | 79.3; 0.9 |
+| 76 kbit/s | 78.6; 1.3 | 68.8; 3.4 | 81.7; 0.5 |
+| 82 kbit/s | 94.6; 0.8 | 96.0; 0.4 | 95.8; 0.6 |
+| 88 kbit/s | 95.1; 0.6 | 95.8; 0.4 | 95.2; 0.7 |
+| 100 kbit/s | 98.2; 0.6 | 98.5; 0.5 | 98.3; 0.6 |
+
+Those seeds served for tuning. On 12 new ones, the form before the last adjustment gained 11.6, 3.7, 2.4, 2.9, 0.7, 0.3 and 0.0 points over 0.3.0.
+Alone, the slack gave 79.8% at 76 kbit/s, the standing delay 6.5 points at 55, and the base delay 3.4 points there.
+
+**Test.** `LossyAccessLink.LinkJustBelowTheAudioRateKeepsNoQueueThatMakesAudioLate`. Its scenario has 31% without the fix and 69% with it; the bound is 55.
+
+**Cost.** Links of 82 to 100 kbit/s lose 0.2 to 0.6 of the points that they had gained over 0.3.0.
+
+**What failed.** Binding audio to the pacer lost up to 14 points. Dropping late audio on links above its rate lost 2 points of K912's case.
+Batching behind a queue of unknown source gained 5 points in the test's scenario and nothing elsewhere.
+
+**Open.** `fall_to_the_audio_rate_on_a_long_path` has gaps of 3.7 s, and 3.9 s on 0.3.0. Datagrams of one size do not show whose queue they are in, so the link waits for 220 ms of it. By then the call has started a recovery.

@@ -1,0 +1,14 @@
+# K268: random loss of large datagrams was taken for a policer (fixed in part)
+
+**Found by** a model-run test of networks (`networks/large_datagram_loss.py`): with 25% of the datagrams over 528 bytes lost, upper layers stayed at two thirds of their rate.
+
+**Cause.** Behind a policer, a datagram takes at most 4 ms of the rate. So a round of the loss test lowered the rate and the size together, and the end of the loss confirmed a limit.
+
+**Fix.** A round that reduces the rate of video keeps the size, unless over 45% was lost, as behind a bucket that is too small.
+
+**Test.** `LargeDatagramLossTest.IsNoLimit` is limited in 54 of 60 seconds without the fix. In that model, with 0.9 to 2.5 Mbit/s and 15 to 30% of loss, 9 of 16 cases were limited before, and 1 is now.
+The original case passed on real processes, once with the fix and once with it switched off, so it shows nothing at its rates any more.
+
+**Cost.** None beyond noise behind six simulated policers and a short queue, 4 seeds each: the same audio, and decodable video within 4%.
+
+**Open.** That one case, 30% at 1.2 Mbit/s, is `LargeDatagramLossTest.SevereLossIsExpectedToBecomeALimit`. It was not traced.
