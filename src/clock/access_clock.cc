@@ -16,6 +16,7 @@ void AccessClock::add_exchange(Instant request_time, Instant now, const RelayClo
   record_reading(now, reading, call_clock);
   const OffsetInterval offset{reading.time - now, reading.time - request_time};
   const OffsetInterval sample = ClockExchange{request_time, now, offset}.get_sample();
+  const bool had_offset = get_offset(call_clock).is_valid_at(now);
   OffsetInterval move;
   if (request_time_ < call_clock.resume_time) move = measure_suspension(now, sample, call_clock);
   move = move.extend_to(get_unapplied_move(call_clock));
@@ -25,8 +26,9 @@ void AccessClock::add_exchange(Instant request_time, Instant now, const RelayClo
   const std::optional<OffsetInterval> previous = clock_.get_bounds().get_interval(now);
   clock_.add_exchange({request_time, now, offset});
   if (previous && !clock_.has_rate_error()) record_move(now, *previous, call_clock);
-  // A new call sends its first packets when it has an offset, which is after their stamps.
-  if (!previous) first_stamp_time_ = call_clock.has_sent_packet ? now : kDistantPast;
+  // Without a valid offset, both clocks may have moved unseen. A new call sends its first packets when it has an
+  // offset, which is after their stamps.
+  if (!had_offset) first_stamp_time_ = call_clock.has_sent_packet ? now : kDistantPast;
   move_sum_ = call_clock.move_sum;
   request_time_ = request_time;
   if (min_delay > 0us) asserted_bounds_.add_exchange({request_time, now, offset.widen_by(-min_delay)});
@@ -59,8 +61,11 @@ void AccessClock::select_clock(uint32_t clock_id) {
 // The delays may have changed too, so any change of a bound since the last exchange can be an error of the clock.
 OffsetInterval AccessClock::measure_suspension(Instant now, const OffsetInterval& sample, CallClock& call_clock) {
   OffsetInterval move = OffsetInterval{}.widen_by(kUnknownClockMove);
+  Duration hidden_gain{};
   if (last_sample_) {
     const OffsetInterval last = last_sample_->get_offset_at(now);
+    // A standstill that other links have measured since then raises the sample, and hides time that the clock gained.
+    hidden_gain = get_unapplied_move(call_clock).max - std::min(sample.min - last.min, sample.max - last.max);
     const auto [min, max] = std::minmax({sample.min - last.min, sample.max - last.max, 0us});
     move = {min, max};
     // Opposite changes of the delays can hide any error that the sample allows, or be one.
@@ -70,7 +75,8 @@ OffsetInterval AccessClock::measure_suspension(Instant now, const OffsetInterval
       move = move.extend_to(has_moved ? sample - *bounds : bounds->get_extension_to(sample));
     }
   }
-  if (std::exchange(call_clock.awaits_exchange, false)) call_clock.record_move(now, move);
+  if (std::exchange(call_clock.awaits_exchange, false))
+    call_clock.record_move(now, {std::min(move.min, -hidden_gain), move.max});
   // The application's report has moved with the clock.
   clock_.access_claim() = {};
   return move;
