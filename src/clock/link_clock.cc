@@ -32,22 +32,25 @@ void LinkClock::add_exchange(const ClockExchange& exchange) {
   recent_samples_.front() = sample;
   last_exchange_ = exchange;
   const std::optional<OffsetInterval> previous = bounds_.get_interval(exchange.reply_time);
+  const std::optional<OffsetInterval> previous_claim = claim_.get_offset(exchange.reply_time);
   bounds_.add_exchange(exchange);
-  if (previous) keep_earlier_offsets(exchange.reply_time, *previous);
   rate_.add_exchange(exchange, bounds_);
   claim_.add_exchange(exchange, bounds_);
+  if (previous) keep_earlier_offsets(exchange.reply_time, *previous, previous_claim);
 }
 
 // An exchange that spans a standstill shows only a part of it, so the size of the move does not give these offsets.
-void LinkClock::keep_earlier_offsets(Instant now, const OffsetInterval& previous) {
+void LinkClock::keep_earlier_offsets(Instant now, const OffsetInterval& previous,
+                                     const std::optional<OffsetInterval>& previous_claim) {
   const OffsetInterval move = previous.get_extension_to(bounds_.get_interval(now).value_or(previous));
-  if (move.get_width() <= kMoveTolerance) return;
+  // The claim can find a standstill first, and the same probe can bring its correction.
+  if (move.get_width() <= kMoveTolerance && claim_.get_standstill_time() != now) return;
   if (now >= earlier_offsets_.expiry_time) earlier_offsets_ = {};
   const auto keep_offset = [now](std::optional<RelativeInterval>& kept, const OffsetInterval& offset) {
     kept = {kept ? offset.extend_to(kept->get_offset_at(now)) : offset, now};
   };
   keep_offset(earlier_offsets_.proven, previous);
-  if (const std::optional<OffsetInterval> claim = claim_.get_offset(now)) keep_offset(earlier_offsets_.claimed, *claim);
+  if (previous_claim) keep_offset(earlier_offsets_.claimed, *previous_claim);
   const Duration lifetime = role_ == Role::kSender && move.max > -move.min ? kDeliveryDeadline : kExchangeLifetime;
   earlier_offsets_.expiry_time = std::max(earlier_offsets_.expiry_time, now + lifetime);
 }
@@ -87,7 +90,7 @@ LinkOffset LinkClock::get_offset(Instant now, const std::optional<OffsetInterval
   const OffsetInterval claimed = combine_claims(limit_claim(claim, proven), limit_claim(asserted, proven));
   // If they have changed too, the wall clocks may show the offset from before the move or the one after it, and a probe
   // that has waited shows only a part of it. Otherwise they take the move for a change of the route.
-  const Duration claim_error = now - claim_.get_change_time() < 2 * kExchangeLifetime ? 2 * cover.get_width() : 0us;
+  const Duration claim_error = now - claim_.get_step_time() < 2 * kExchangeLifetime ? 2 * cover.get_width() : 0us;
   const OffsetInterval trusted =
       claimed.widen_by(claim_error).extend_to(cover.shift_by(measured->get_midpoint())).intersect_with(proven);
   return {.proven = proven,

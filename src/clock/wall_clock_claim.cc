@@ -86,7 +86,7 @@ void WallClockClaim::record_shift(Instant now, RelativeInterval reference, const
 }
 
 void WallClockClaim::record_standstill(Instant now, const RelativeInterval& previous, const OffsetInterval& sample) {
-  change_time_ = now;
+  standstill_time_ = now;
   end_confirmed_baseline(now);
   const Duration distance = sample.get_midpoint() - previous.offset.get_midpoint();
   for (std::optional<RelativeInterval>& reference : references_) {
@@ -96,7 +96,8 @@ void WallClockClaim::record_standstill(Instant now, const RelativeInterval& prev
   }
   std::shift_right(recent_standstills_.begin(), recent_standstills_.end(), 1);
   recent_standstills_.front() = {now, distance};
-  if (accepted_) accepted_->offset = accepted_->offset.extend_to(accepted_->offset.shift_by(distance));
+  if (accepted_)
+    accepted_->offset = accepted_->offset.extend_to(accepted_->offset.shift_by(distance).widen_by(kDelayTolerance));
   const OffsetInterval standstill = OffsetInterval::from_point(-distance).widen_by(kDelayTolerance);
   const OffsetInterval step_sum = steps_.get_sum(now);
   // Only a later step corrects a standstill, so an earlier one of the same size must not cancel.
@@ -111,7 +112,7 @@ void WallClockClaim::record_standstill(Instant now, const RelativeInterval& prev
 void WallClockClaim::add_standstill(Instant now, Duration distance) {
   steps_.add_step(now, OffsetInterval::from_point(-distance).widen_by(kDelayTolerance));
   standstill_sum_ -= distance;
-  (distance > 0us ? standstill_range_.max : standstill_range_.min) += distance;
+  standstill_range_ = standstill_range_.extend_to(OffsetInterval::from_point(distance));
 }
 
 void WallClockClaim::end_confirmed_baseline(Instant now) {
@@ -144,25 +145,71 @@ void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, c
     if (!expected.overlaps(offset)) add_standstill(now, distance);
   }
   if (!expected.overlaps(offset) || !earlier_step.contains(0us)) {
-    change_time_ = now;
+    step_time_ = now;
     if (!expected.overlaps(offset)) end_confirmed_baseline(now);
     confirmed_offset_.reset();
   }
   if (!last_report_ || !last_report_->supersedes(offset, now)) last_report_ = reported;
   if (accepted_ && !accepted_->get_offset_at(now).overlaps(measured)) accepted_.reset();
   if (baseline_ && now > baseline_->expiry_time) baseline_.reset();
+  // A route can also return by changes of one delay at a time, which are no standstills.
+  if (standstill_sum_ != 0us && steps_.get_sum(now).contains(standstill_sum_) && repeat_count_ >= kMinRepeatCount &&
+      has_stable_delays(offset))
+    steps_ = {};
+  if (steps_.get_sum(now) == OffsetInterval{}) compare_delays(now, offset, measured);
+  if (steps_.get_sum(now) == OffsetInterval{} &&
+      (!expected.overlaps(offset) || !has_unmatched_standstills(now, offset)))
+    standstill_range_ = {};
 
   const std::optional<OffsetInterval> claim =
       baseline_ ? cover_baseline(now, baseline_->delays, offset, measured) : cover_steps(now, offset, measured);
-  if (steps_.get_sum(now) == OffsetInterval{}) {
-    standstill_sum_ = {};
-    standstill_range_ = {};
-  }
+  if (steps_.get_sum(now) == OffsetInterval{}) standstill_sum_ = {};
   is_report_contradicted_ =
       !claim || !claim->overlaps(offset) || claim->get_width() > offset.get_width() + 2 * kDelayTolerance;
   is_explained_by_route_change_ = baseline_ && matches_route_change(baseline_->delays, offset, measured);
   covers_last_report_ = steps_.get_sum(now) != OffsetInterval{} && last_report_->get_offset_at(now).overlaps(measured);
   if (claim && (!accepted_ || !has_history(now) || !accepted_->supersedes(*claim, now))) accepted_ = {*claim, now};
+}
+
+// Each step and standstill adds its tolerance to their sum, which can then cancel although one of them is uncorrected.
+// The delays by the reports do not depend on that sum.
+void WallClockClaim::compare_delays(Instant now, const OffsetInterval& reported, const OffsetInterval& measured) {
+  const std::optional<Duration> jitter = find_jitter();
+  const bool is_unconfirmed =
+      baseline_ && !(confirmed_offset_ && confirmed_offset_->get_offset_at(now).overlaps(reported));
+  if (is_unconfirmed) stable_delays_.reset();
+  if (is_unconfirmed || !last_sample_ || !jitter) return;
+  if (!baseline_ && stable_delays_ && now - get_change_time() < kExchangeLifetime &&
+      has_baseline_route(*stable_delays_)) {
+    const OffsetInterval unchanged =
+        OffsetInterval::from_point(get_unchanged_offsets(*stable_delays_, *last_sample_).get_midpoint())
+            .widen_by(stable_delays_->excess_error);
+    const Duration error = unchanged.get_displacement_to(reported);
+    if (unchanged.overlaps(measured) &&
+        std::chrono::abs(error) > kDelayTolerance + std::max(kDelayTolerance, *jitter)) {
+      steps_.add_step(now, OffsetInterval::from_point(error).widen_by(kDelayTolerance));
+      standstill_sum_ = {};
+      accepted_.reset();
+      return;
+    }
+  }
+  if (repeat_count_ < kMinRepeatCount || has_opposite_standstills()) return;
+  const Duration offset = reported.get_midpoint();
+  stable_delays_ = {offset - last_sample_->min, last_sample_->max - offset, reported.get_width() / 2};
+}
+
+// Only a route that returns makes two opposite standstills probable, and it has its earlier delays.
+bool WallClockClaim::has_unmatched_standstills(Instant now, const OffsetInterval& reported) const {
+  return has_opposite_standstills() && stable_delays_ && !has_stable_delays(reported) &&
+         now - get_change_time() < kWallClockDistrustTime;
+}
+
+bool WallClockClaim::has_stable_delays(const OffsetInterval& reported) const {
+  // A report that has widened covers two times, so its midpoint is neither.
+  if (!stable_delays_ || !last_sample_ || reported.get_width() / 2 > stable_delays_->excess_error + kDelayTolerance)
+    return false;
+  const OffsetInterval tolerated = OffsetInterval::from_point(reported.get_midpoint()).widen_by(kDelayTolerance);
+  return tolerated.get_extension_to(get_unchanged_offsets(*stable_delays_, *last_sample_)) == OffsetInterval{};
 }
 
 std::optional<OffsetInterval> WallClockClaim::get_offset(Instant now) const {
@@ -187,11 +234,11 @@ std::optional<OffsetInterval> WallClockClaim::cover_steps(Instant now, const Off
     cover_if_possible(reported.shift_by(standstill_sum_) - step_sum);
   }
   // Of two standstills in opposite directions, one can be a change of the route.
-  if (has_standstill && standstill_range_.min < 0us && standstill_range_.max > 0us)
-    cover_if_possible(reported + standstill_range_);
+  if (has_opposite_standstills()) cover_if_possible(reported + standstill_range_);
   if (claim) return reported.overlaps(measured) || has_standstill ? claim->extend_to(reported) : *claim;
   if (!reported.overlaps(measured)) return std::nullopt;
   steps_ = {};
+  standstill_range_ = {};
   return reported;
 }
 
@@ -200,6 +247,7 @@ std::optional<OffsetInterval> WallClockClaim::cover_baseline(Instant now, const 
                                                              const OffsetInterval& measured) {
   // The time before a step was not confirmed either.
   steps_ = {};
+  standstill_range_ = {};
   if (!reported.overlaps(measured)) return std::nullopt;
   const std::optional<Duration> disagreement = match_baseline(delays, reported, measured);
   if (disagreement && *disagreement <= kBaselineTolerance) {

@@ -35,8 +35,10 @@ class WallClockClaim {
   bool is_explained_by_route_change() const { return is_explained_by_route_change_; }
   // Whether the first report is older than kInitialReportTime, so that a later fault of a clock shows as a change.
   bool has_history(Instant now) const { return last_report_ && now - first_report_time_ >= kInitialReportTime; }
-  // When a report last stepped, or the exchanges showed a standstill.
-  Instant get_change_time() const { return change_time_; }
+  // When a report last stepped.
+  Instant get_step_time() const { return step_time_; }
+  // When the exchanges last showed a standstill.
+  Instant get_standstill_time() const { return standstill_time_; }
   bool has_local_standstill(Instant now) const {
     return standstill_sum_ < 0us && steps_.get_sum(now) != OffsetInterval{};
   }
@@ -57,6 +59,7 @@ class WallClockClaim {
   }
 
  private:
+  Instant get_change_time() const { return std::max(step_time_, standstill_time_); }
   Duration get_last_round_trip_time() const { return last_sample_.value_or(OffsetInterval{}).get_width(); }
   std::optional<OffsetInterval> cover_steps(Instant now, const OffsetInterval& reported,
                                             const OffsetInterval& measured);
@@ -74,6 +77,13 @@ class WallClockClaim {
   void record_shift(Instant now, RelativeInterval reference, const OffsetInterval& sample);
   void record_standstill(Instant now, const RelativeInterval& previous, const OffsetInterval& sample);
   void add_standstill(Instant now, Duration distance);
+  bool has_opposite_standstills() const { return standstill_range_.min < 0us && standstill_range_.max > 0us; }
+  // Whether opposite standstills have not restored stable_delays_, so that either can be the only real one.
+  bool has_unmatched_standstills(Instant now, const OffsetInterval& reported) const;
+  // Whether the last exchange has stable_delays_ at the midpoint of reported.
+  bool has_stable_delays(const OffsetInterval& reported) const;
+  // While the sum of the steps is empty. Records a step if they have just cancelled without restoring stable_delays_.
+  void compare_delays(Instant now, const OffsetInterval& reported, const OffsetInterval& measured);
 
   // The narrowest report since the last step.
   std::optional<RelativeInterval> last_report_;
@@ -83,6 +93,8 @@ class WallClockClaim {
   // The offset at which baseline_ was reproduced by a report that is too wide to end it. It outlasts a change of the
   // route, but not a step.
   std::optional<RelativeInterval> confirmed_offset_;
+  // Of the last stable exchange before any step or standstill. excess_error is the whole error of the reports.
+  std::optional<LinkDelays> stable_delays_;
   // The last exchange that had about the least round trip, and the last that repeated earlier ones.
   std::array<std::optional<RelativeInterval>, 2> references_;
   // When each was found, and by how much it moved the offset.
@@ -93,11 +105,12 @@ class WallClockClaim {
   // Of the last samples, each of which was near its predecessor.
   size_t repeat_count_ = 0;
   Instant first_report_time_ = kDistantPast;
-  Instant change_time_ = kDistantPast;
+  Instant step_time_ = kDistantPast;
+  Instant standstill_time_ = kDistantPast;
   std::optional<OffsetInterval> last_sample_;
   // The part of steps_ that comes from standstills, which a change of the route can imitate.
   Duration standstill_sum_{};
-  // The sums of those that lowered the offset, and of those that raised it.
+  // The longest of those that lowered the offset, and of those that raised it.
   OffsetInterval standstill_range_;
   // One that would have cancelled an earlier step. It counts when that step is undone.
   Duration deferred_standstill_{};

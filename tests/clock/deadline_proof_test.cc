@@ -378,6 +378,40 @@ TEST_F(DeadlineProofTest, WideReportThatNarrowsToAFalseTimeAfterARebootGetsNoCre
   EXPECT_GE(measure_cost({0, 1}), 70ms);
 }
 
+// The distant trunk keeps the bounds of its shorter route, which the first exchange after the standstill fits.
+TEST_F(DeadlineProofTest, StaleOffsetOfADistantTrunkDoesNotConfirmAKernelThatStoodStill) {
+  add_hosts(3);
+  set_link(1, 2, {250us});
+  for (Duration phase = 0ms; phase < 900ms; phase += 100ms) {
+    for (const size_t index : {1, 2}) set_link(0, index, {70ms, 6ms});
+    run_for(9s);
+    for (const size_t index : {1, 2}) set_link(0, index, {210ms, 335ms});
+    run_for(6s + phase);
+    freeze_host(2, 20ms);
+    run_for(2s);
+    for (int index = 0; index < 10; ++index) {
+      run_for(200ms);
+      const WallClockReport report = hosts[2].clocks->get_snapshot().reading.report;
+      const Duration true_offset = kUtcOrigin + now - hosts[2].clock.read_time(now).time_since_epoch();
+      ASSERT_TRUE(to_interval(report).value().contains(true_offset)) << phase / 1ms;
+    }
+    hosts[2].wall_error = 0ms;
+  }
+}
+
+// Some of these changes imitate a standstill of 10 or 20 ms, and those that undo it do not.
+TEST_F(DeadlineProofTest, SmallStepsOfATrunksDelaysDoNotAddUp) {
+  add_hosts(2);
+  set_link(0, 1, {220ms});
+  run_for(10s);
+  for (int cycle_index = 0; cycle_index < 5; ++cycle_index) {
+    for (const TestDelays& delays : {TestDelays{210ms, 230ms}, {230ms, 210ms}, {230ms, 230ms}, {210ms, 230ms}}) {
+      set_link(0, 1, delays);
+      for (int index = 0; index < 2; ++index) EXPECT_LE(to_milliseconds(measure_worse_cost(0, 1)), kUsualCostMs + 35);
+    }
+  }
+}
+
 TEST_F(DeadlineProofTest, SiblingsDoNotSustainEachOthersDispute) {
   add_hosts(3);
   set_link(0, 1, {300us});

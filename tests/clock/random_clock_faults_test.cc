@@ -323,9 +323,21 @@ TEST(RandomClockFaultTest, StandstillsBesideOtherChangesGiveNoFalseBound) {
       Fault::kRelayStandstill);
 }
 
-// Cases of longer runs that still have a false bound.
-TEST(RandomClockFaultTest, OpenSeedsHaveAFalseBoundOfUnder40Milliseconds) {
-  for (const uint64_t seed : {203'316, 405'019}) {
+// The tolerances of a step and a standstill, or of two standstills, add up to the size of one of them.
+TEST(RandomClockFaultTest, StandstillsThatOtherChangesNearlyCancelGiveNoFalseBound) {
+  expect_no_false_bound({203'316, 405'019, 1'007'054, 1'018'538, 2'010'252, 2'014'156, 2'035'941, 2'048'030, 2'052'454,
+                         2'073'864, 2'083'410, 2'084'682, 3'022'397, 4'007'261, 4'014'634, 5'070'721},
+                        Fault::kRelayStandstill);
+}
+
+// The sender's standstill, and its overcounted suspension or the relay's standstill, between two exchanges of one link.
+TEST(RandomClockFaultTest, OppositeMovesOfTheSendersClockGiveNoFalseBound) {
+  expect_no_false_bound({2'093'603, 3'042'443, 3'060'429, 3'092'547, 4'016'218}, Fault::kRelayStandstill);
+}
+
+// One case of each kind that undecidable_test.cc shows to have the timestamps of true clocks.
+TEST(RandomClockFaultTest, UndecidableSeedsHaveAFalseBoundOfUnder40Milliseconds) {
+  for (const uint64_t seed : {1'012'440, 2'097'964}) {
     const RandomClockNetwork network(seed, Fault::kRelayStandstill);
     ASSERT_LT(network.get_false_bound(), 40ms);
     report_expected_failure(network.get_false_bound() > 0us, network.get_history());
