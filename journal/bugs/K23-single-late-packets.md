@@ -29,3 +29,7 @@ it. That is the same as a preemption inside the callback. An application that ne
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.
 
 - Paused callers hundreds of times on busy cores. Over UDP the oldest packet was 396 ms old.
+
+## The expected failure
+
+`HandoffTest.PreemptionAfterTheLastClockReadingMakesAtMostOnePacketLate` preempts the receiver just after its last reading. Up to the callback, the SDK has the same readings as without the preemption, so it cannot decide otherwise.

@@ -85,6 +85,7 @@ std::optional<Duration> RetainedBound::get_offset(Instant now, Duration sender_t
 void FlowClock::discard_bounds() {
   proven_ = trusted_ = {};
   fastest_arrival_.reset();
+  arrival_gain_ = {};
 }
 
 std::optional<Duration> FlowClock::check_causality(Instant now, Duration sender_time, std::optional<Duration> proven) {
@@ -104,7 +105,7 @@ std::optional<Duration> FlowClock::check_causality(Instant now, Duration sender_
 }
 
 std::optional<Instant> FlowClock::prove_send_time(Instant now, const PacketHeader& header, Duration sender_time,
-                                                  Duration lost_time) {
+                                                  Duration lost_time, Instant checked_time) {
   const Duration arrival_offset = now.time_since_epoch() - sender_time;
   const std::optional<ClockTranslation>& translation = header.translation;
   const bool has_rate_error = translation && translation->has_rate_error;
@@ -118,6 +119,9 @@ std::optional<Instant> FlowClock::prove_send_time(Instant now, const PacketHeade
     const Duration age = now - translation->get_proven_send_time(header.send_time_ms, now);
     proven = arrival_offset - age - get_max_relative_drift(age);
   }
+  // Less the part that drift explains.
+  const Duration gain = fastest_arrival_ ? fastest_arrival_->get_offset_at(now).min - arrival_offset : 0us;
+  arrival_gain_.add_arrival(now, header.route, gain, checked_time);
   proven = check_causality(now, sender_time, proven);
   const Duration max_offset = fastest_arrival_ ? fastest_arrival_->get_offset_at(now).max : arrival_offset;
   std::optional<Duration> trusted;
@@ -139,8 +143,9 @@ std::optional<Instant> FlowClock::prove_send_time(Instant now, const PacketHeade
   // With at most half of the round trip as credit, a false wall clock makes no packet late on a symmetric path.
   const Duration max_credit = std::max(max_offset - *proven, proven_.get_min_age()) / 2;
   const Duration offset = std::clamp(trusted.value_or(*proven), *proven, *proven + max_credit);
+  const Instant send_time{sender_time + arrival_gain_.limit_offset(std::min(offset, arrival_offset))};
   if (has_rate_error) discard_bounds();
-  return Instant{sender_time + std::min(offset, arrival_offset)};
+  return send_time;
 }
 
 }  // namespace wovenline

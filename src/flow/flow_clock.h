@@ -2,6 +2,7 @@
 #pragma once
 
 #include "clock/offset_interval.h"
+#include "flow/arrival_gain.h"
 #include "flow/credit_monitor.h"
 #include "wire/packet.h"
 
@@ -70,11 +71,12 @@ class RetainedBound {
 class FlowClock {
  public:
   // header is authentic, and its translation is to the local clock. lost_time is the sum of the times that the local
-  // clock may have lost. Returns the earliest that the packet was sent, or nullopt without a proof.
+  // clock may have lost before checked_time. Returns the earliest that the packet was sent, or nullopt without a proof.
   std::optional<Instant> prove_send_time(Instant now, const PacketHeader& header, Duration sender_time,
-                                         Duration lost_time = {});
+                                         Duration lost_time = {}, Instant checked_time = kNever);
   // Whether the last packet has shown that earlier ones may be older than their proofs.
   bool has_refuted_proofs() const { return has_refuted_proofs_; }
+  const ArrivalGain& get_arrival_gain() const { return arrival_gain_; }
 
  private:
   void discard_bounds();
@@ -84,8 +86,9 @@ class FlowClock {
   RetainedBound proven_;
   // Includes the credit.
   RetainedBound trusted_;
-  // Only its max is used: the least arrival time minus sender time.
+  // The least arrival time minus sender time.
   std::optional<RelativeInterval> fastest_arrival_;
+  ArrivalGain arrival_gain_;
   CreditMonitor credit_monitor_;
   // When an arrival last contradicted its own translation.
   Instant contradiction_time_ = kDistantPast;

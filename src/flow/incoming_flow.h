@@ -19,9 +19,10 @@ class IncomingFlow {
                                       const Recipient& recipient = {});
   // See FlowClock::prove_send_time.
   std::optional<Instant> prove_send_time(Instant now, const PacketHeader& header, Duration sender_time,
-                                         Duration lost_time) {
-    return clock_.prove_send_time(now, header, sender_time, lost_time);
+                                         Duration lost_time, Instant checked_time) {
+    return clock_.prove_send_time(now, header, sender_time, lost_time, checked_time);
   }
+  const ArrivalGain& get_arrival_gain() const { return clock_.get_arrival_gain(); }
   bool has_refuted_proofs() const { return clock_.has_refuted_proofs(); }
   // True for only the first copy of a packet.
   bool accept_packet(const PacketHeader& header, Duration sender_time) {

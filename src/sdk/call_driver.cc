@@ -363,9 +363,10 @@ void CallDriver::process_io() {
   for (int batch_index = 0; has_more && batch_index < kMaxBatchesPerPass; ++batch_index) {
     if (!OpenSslUser::is_available()) return;
     has_more = sockets_.receive_datagrams(handle_datagram);
-    deliver_packets(lock);
-    if (is_closed_) return;
   }
+  // After all batches, because only the later packets show that the earlier ones have waited through a standstill.
+  deliver_packets(lock);
+  if (is_closed_) return;
   deliver_messages(lock);
   deliver_message_results(lock);
   if (is_closed_) return;

@@ -181,6 +181,8 @@ void ProxyCaller::send_message(const DownlinkMessage& message) {
 bool ProxyCaller::send_compressed_packet(Packet& packet, const MessageOptions& /*options*/) {
   context_.now = worker_.now;
   if (worker_.clock) context_.clock.move_sum.max = worker_.clock->lost_time;
+  // Each trunk has an exchange once a second.
+  context_.clock.checked_time = context_.now - 1s;
   cover_standstill(packet.header);
   if (packet.header.stream == Stream::kAudio && packet.body.empty()) {
     peer_.record_duplicate(packet.header);

@@ -69,6 +69,32 @@ TEST_F(FlowReceiverTest, PacketThatShowsAStandstillRevokesThoseThatWaitedWithIt)
   EXPECT_FALSE(receiver.pop_packet());
 }
 
+// Packets take 280 ms, and the clock stands still for 240 ms, which contradicts no translation.
+TEST_F(FlowReceiverTest, PacketsThatWaitedThroughAShortStandstillAreAgedByIt) {
+  uint16_t sequence = 0;
+  for (Duration time = 1s; time <= 2s; time += 20ms) {
+    set_time(time);
+    ASSERT_TRUE(is_delivered(time - 280ms, sequence++));
+  }
+  for (Duration send_time = 1740ms; send_time <= 1960ms; send_time += 20ms)
+    receive_packet(receiver, send_time, sequence++);
+  int delivered_count = 0;
+  while (receiver.pop_packet()) ++delivered_count;
+  // Those of 280 to 380 ms.
+  EXPECT_EQ(delivered_count, 6);
+  EXPECT_EQ(context.clock.suspicion_time, context.now);
+}
+
+TEST_F(FlowReceiverTest, ShorterRouteCountsAsAStandstillOnlyUntilTheNextExchange) {
+  set_time(1s);
+  EXPECT_FALSE(is_delivered(550ms, 1));
+  set_time(2s);
+  EXPECT_FALSE(is_delivered(1900ms, 2));
+  context.clock.checked_time = context.now;
+  set_time(2040ms);
+  EXPECT_TRUE(is_delivered(1940ms, 3));
+}
+
 TEST_F(FlowReceiverTest, DiscardObserverDoesNotRunBetweenTheClockReadingAndAHandoff) {
   discard_observer_duration = 50ms;
   receive_packet(receiver, 590ms, 1);

@@ -237,12 +237,14 @@ void ClockNetworkTest::forward_packet(Call& call, size_t hop_index, PacketHeader
 
 void ClockNetworkTest::receive_packet(Call& call, PacketHeader header, Duration send_time) {
   const Instant local_time = advance_caller_time(call.receiver);
-  const CallClock& call_clock = call.receiver.call_clock;
+  CallClock& call_clock = call.receiver.call_clock;
   const AccessClock* clock = find_access_clock(call.receiver, header.route.back() - 1);
   if (!(clock != nullptr ? clock->get_offset(call_clock) : LinkOffset{}).translate_to_local(local_time, header)) return;
   call.translation = header.translation;
-  const std::optional<Instant> proven_time =
-      call.flow_clock.prove_send_time(local_time, header, header.send_time_ms * 1ms, call_clock.move_sum.max);
+  const std::optional<Instant> proven_time = call.flow_clock.prove_send_time(
+      local_time, header, header.send_time_ms * 1ms, call_clock.move_sum.max, call_clock.checked_time);
+  call_clock.suspicion_time =
+      std::max(call_clock.suspicion_time, call.flow_clock.get_arrival_gain().get_suspicion_time());
   call.cost.reset();
   if (!proven_time || call_clock.awaits_exchange) return;
   call.cost = local_time - *proven_time - (now - send_time);

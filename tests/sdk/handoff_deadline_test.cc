@@ -6,6 +6,7 @@
 #include "sdk/middlebox.h"
 #include "sdk/recording_caller.h"
 #include "sdk/test_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -50,7 +51,14 @@ TEST_P(SlowApplicationLoopTest, SendTimeRemainsALowerBoundWithATrueAsymmetryBoun
 
 INSTANTIATE_TEST_SUITE_P(UdpAndTls, SlowApplicationLoopTest, testing::Bool());
 
-TEST(HandoffTest, PacketThatExpiresWhileTheLockIsReleasedIsDiscardedAndCounted) {
+struct PreemptionResult {
+  // The time for which the receiver had been preempted at each handoff.
+  std::vector<Duration> handoffs;
+  wovenline_statistics statistics;
+};
+
+// Preempts a receiver once for kDeliveryDeadline, just before or just after the last clock reading for a packet.
+PreemptionResult preempt_receiver(bool follows_reading) {
   TestMesh mesh{{TestRelayOptions{}}};
   const std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {0}}});
   RecordingCaller sender(tickets[0]);
@@ -63,6 +71,7 @@ TEST(HandoffTest, PacketThatExpiresWhileTheLockIsReleasedIsDiscardedAndCounted) 
 
     // Emulates a preemption at the first reading in wovenline_process_io during which another thread gets the lock.
     int64_t read_clock_us() {
+      const Duration earlier_duration = preemption_duration;
       if (is_processing && preemption_duration == 0s) {
         lock_probes.push_back(std::async(std::launch::async, [this] {
           wovenline_state state;
@@ -70,16 +79,19 @@ TEST(HandoffTest, PacketThatExpiresWhileTheLockIsReleasedIsDiscardedAndCounted) 
         }));
         if (lock_probes.back().wait_for(2ms) == std::future_status::ready) preemption_duration = kDeliveryDeadline;
       }
-      return (read_unslewed_clock() + preemption_duration).time_since_epoch().count();
+      return (read_unslewed_clock() + (follows_reading ? earlier_duration : preemption_duration))
+          .time_since_epoch()
+          .count();
     }
 
+    bool follows_reading = false;
     wovenline_call* call = nullptr;
     bool is_processing = false;
     Duration preemption_duration{};
     std::vector<std::future<void>> lock_probes;
     // The value of preemption_duration at each handoff.
     std::vector<Duration> handoffs;
-  } receiver;
+  } receiver{follows_reading};
   const std::string ticket = encode_ticket(tickets[1]);
   const wovenline_options options{
       .struct_size = sizeof options,
@@ -92,7 +104,8 @@ TEST(HandoffTest, PacketThatExpiresWhileTheLockIsReleasedIsDiscardedAndCounted) 
             target.handoffs.push_back(target.preemption_duration);
           },
       .read_clock_us = [](void* user_data) { return static_cast<Receiver*>(user_data)->read_clock_us(); }};
-  ASSERT_EQ(wovenline_open_call(&options, &receiver.call), WOVENLINE_OK);
+  if (wovenline_open_call(&options, &receiver.call) != WOVENLINE_OK)
+    throw std::runtime_error("wovenline_open_call failed");
   EXPECT_TRUE(wait_until([&] {
     sender.call.send_packet(WOVENLINE_LAYER_AUDIO, "audio", 5);
     receiver.is_processing = true;
@@ -101,10 +114,72 @@ TEST(HandoffTest, PacketThatExpiresWhileTheLockIsReleasedIsDiscardedAndCounted) 
     receiver.lock_probes.clear();
     return receiver.preemption_duration > 0s;
   }));
-  EXPECT_THAT(receiver.handoffs, testing::Each(0s));
-  EXPECT_EQ(receiver.get_statistics().delivered_packets[WOVENLINE_LAYER_AUDIO], receiver.handoffs.size());
-  EXPECT_GE(receiver.get_statistics().late_packets, 1);
+  PreemptionResult result{receiver.handoffs, receiver.get_statistics()};
   wovenline_close_call(receiver.call, nullptr);
+  return result;
+}
+
+TEST(HandoffTest, PacketThatExpiresWhileTheLockIsReleasedIsDiscardedAndCounted) {
+  const auto [handoffs, statistics] = preempt_receiver(/*follows_reading=*/false);
+  EXPECT_THAT(handoffs, testing::Each(0s));
+  EXPECT_EQ(statistics.delivered_packets[WOVENLINE_LAYER_AUDIO], handoffs.size());
+  EXPECT_GE(statistics.late_packets, 1);
+}
+
+// The SDK has the same readings up to the callback as without the preemption.
+TEST(HandoffTest, PreemptionAfterTheLastClockReadingMakesAtMostOnePacketLate) {
+  const ptrdiff_t late_count =
+      std::ranges::count(preempt_receiver(/*follows_reading=*/true).handoffs, kDeliveryDeadline);
+  EXPECT_LE(late_count, 1);
+  report_expected_failure(late_count > 0, "K23: a preemption just before the callback makes its packet late");
+}
+
+TEST(HandoffTest, PacketsOfSeveralBatchesThatWaitedThroughAStandstillAreDiscarded) {
+  TestMesh mesh{{TestRelayOptions{}}};
+  const std::array<Ticket, 2> tickets = mesh.make_tickets({{{0}, {0}}});
+  RecordingCaller sender(tickets[0]);
+  struct Receiver {
+    Duration lost_time{};
+    // Indexed by the payload, which is 1 for a packet that waits through the standstill.
+    std::array<int, 2> delivered_counts{};
+  } receiver;
+  const std::string ticket = encode_ticket(tickets[1]);
+  const wovenline_options options{
+      .struct_size = sizeof options,
+      .ticket = ticket.c_str(),
+      .use_application_loop = 1,
+      .user_data = &receiver,
+      .on_packet =
+          [](void* user_data, const wovenline_packet* packet) {
+            ++static_cast<Receiver*>(user_data)->delivered_counts.at(packet->data[0]);
+          },
+      .read_clock_us =
+          [](void* user_data) {
+            return (read_unslewed_clock() - static_cast<Receiver*>(user_data)->lost_time).time_since_epoch().count();
+          }};
+  wovenline_call* call = nullptr;
+  ASSERT_EQ(wovenline_open_call(&options, &call), WOVENLINE_OK);
+  const auto send_audio = [&](uint8_t payload, int packet_count) {
+    for (int index = 0; index < packet_count; ++index) {
+      sender.call.send_packet(WOVENLINE_LAYER_AUDIO, &payload, 1);
+      std::this_thread::sleep_for(2ms);
+    }
+  };
+  EXPECT_TRUE(wait_until([&] {
+    send_audio(0, 1);
+    wovenline_process_io(call);
+    return receiver.delivered_counts[0] >= 3;
+  }));
+  const Instant start_time = read_unslewed_clock();
+  send_audio(1, 24);
+  std::this_thread::sleep_for(450ms);
+  send_audio(0, 5);
+  std::this_thread::sleep_for(300ms);
+  // The clock advances by 100 ms, in which the first packets were sent.
+  receiver.lost_time = read_unslewed_clock() - start_time - 100ms;
+  wovenline_process_io(call);
+  EXPECT_EQ(receiver.delivered_counts[1], 0);
+  wovenline_close_call(call, nullptr);
 }
 
 }  // namespace

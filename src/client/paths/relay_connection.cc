@@ -160,7 +160,9 @@ size_t RelayConnection::run_maintenance() {
   if (!link_) return hello_bytes;
   measure_link();
   apply_role();
-  if (context_.now >= next_heartbeat_time_) send_heartbeat();
+  const bool needs_exchange =
+      primary_ && heartbeat_times_[heartbeat_sequence_ % heartbeat_times_.size()] < context_.clock.suspicion_time;
+  if (context_.now >= next_heartbeat_time_ || needs_exchange) send_heartbeat();
   get_policy().set_relay_busy(state_.is_relay_busy);
   link_->set_overload({}, state_.service.relay_overloaded);
   const uint64_t sent_bytes = link_->get_statistics().sent_bytes;
