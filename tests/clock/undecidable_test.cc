@@ -82,13 +82,13 @@ class TwinCall : public ClockNetworkTest {
   Duration proven_age_{};
 };
 
-void expect_same_proof(const TwinCall& timely, const TwinCall& late) {
+void expect_same_proof(const TwinCall& timely, const TwinCall& late, Duration max_cost = 47ms) {
   EXPECT_LT(timely.get_true_age(), kDeliveryDeadline - 100ms);
   EXPECT_GT(late.get_true_age(), kDeliveryDeadline);
   EXPECT_NEAR(to_milliseconds(timely.get_proven_age()), to_milliseconds(late.get_proven_age()), 1);
   // The proof charges the late packet no more than any other, so no true bound could be lower for the timely one.
   EXPECT_GE(late.get_proven_age(), late.get_true_age());
-  EXPECT_LE(late.get_proven_age(), late.get_true_age() + 47ms);
+  EXPECT_LE(late.get_proven_age(), late.get_true_age() + max_cost);
 }
 
 // Host 1's kernel is behind by error at first, and then steps forward by 200 ms.
@@ -116,6 +116,84 @@ class SuspendedTwin final : public TwinCall {
 
 TEST(UndecidableSuspensionTest, QueueInBothDirectionsGetsTheProofOfAMiscountedSuspension) {
   expect_same_proof(SuspendedTwin(0ms), SuspendedTwin(150ms));
+}
+
+// The false network has a bound that is too low by up to error.
+void expect_same_false_proof(const TwinCall& true_network, const TwinCall& false_network, Duration error,
+                             std::string_view description) {
+  EXPECT_GE(true_network.get_proven_age(), true_network.get_true_age());
+  EXPECT_LT(true_network.get_proven_age(), kDeliveryDeadline);
+  EXPECT_NEAR(to_milliseconds(false_network.get_proven_age()), to_milliseconds(true_network.get_proven_age()), 1);
+  EXPECT_GT(false_network.get_true_age(), kDeliveryDeadline);
+  EXPECT_LE(false_network.get_true_age() - false_network.get_proven_age(), error);
+  report_expected_failure(false_network.get_proven_age() < false_network.get_true_age(), description);
+}
+
+// Queues of 150 ms stand in both directions. During a suspension that is undercounted by error, that much of the
+// uplink's moves to the downlink.
+class QueuedSuspendedTwin final : public TwinCall {
+ public:
+  explicit QueuedSuspendedTwin(Duration error) : TwinCall({100ms}, 0ms) {
+    call->receiver.access = {170ms, 170ms};
+    run_for(5s);
+    stop_caller(call->receiver, 1200ms + error, 1200ms);
+    call->receiver.access = {170ms - error, 170ms + error};
+    run_for(5s + error);
+  }
+};
+
+TEST(UndecidableSuspensionTest, QueueThatMovesByTheErrorGetsTheProofOfAnUnchangedOne) {
+  expect_same_false_proof(QueuedSuspendedTwin(0ms), QueuedSuspendedTwin(140ms), 140ms,
+                          "a queue that moves by a suspension's error leaves a false bound");
+}
+
+// A queue of 280 ms stands on the receiver's downlink. Then 140 ms of it drain, or the receiver stands still for as
+// long. The run ends before the next exchange does.
+class DrainingTwin final : public TwinCall {
+ public:
+  explicit DrainingTwin(bool stands_still) : TwinCall({100ms}, 0ms) {
+    call->receiver.access.reverse = 300ms;
+    run_for(5060ms);
+    if (stands_still) {
+      stop_caller(call->receiver, 140ms, 0ms);
+      run_for(140ms);
+    } else {
+      call->receiver.access = {160ms, 160ms};
+    }
+    run_for(340ms);
+  }
+};
+
+TEST(UndecidableStandstillTest, ReceiverStandstillBehindAQueueGetsTheProofOfADrainingQueue) {
+  expect_same_false_proof(DrainingTwin(false), DrainingTwin(true), 140ms,
+                          "a receiver's standstill behind a queue leaves a false bound until the next exchange");
+}
+
+// Host 1 stands still for 200 ms, or the trunk moves that much delay out of the direction toward it.
+class ShiftedTwin final : public TwinCall {
+ public:
+  // A call starts start_delay later, and runs for call_duration.
+  ShiftedTwin(bool stands_still, Duration start_delay, Duration call_duration) : TwinCall({420ms, 100ms}, 0ms) {
+    call->route.clear();
+    if (stands_still) {
+      freeze_host(1, 200ms);
+    } else {
+      set_link(0, 1, {220ms, 300ms});
+      run_for(200ms);
+    }
+    run_for(start_delay);
+    call = &add_call({0, 1});
+    run_for(call_duration);
+  }
+};
+
+TEST(UndecidableStandstillTest, RouteChangeThatKeepsTheRoundTripGetsTheProofOfAStandstill) {
+  expect_same_proof(ShiftedTwin(false, 6s, 2s), ShiftedTwin(true, 6s, 2s), 52ms);
+}
+
+TEST(UndecidableStandstillTest, CallThatStartsBeforeATrunksNextExchangeGetsTheProofOfAShorterRoute) {
+  expect_same_false_proof(ShiftedTwin(false, 0ms, 900ms), ShiftedTwin(true, 0ms, 900ms), 200ms,
+                          "a call that starts just after a relay's standstill has a false bound");
 }
 
 // The trunk moves 100 ms of delay toward host 1. Then it moves them back, or host 1 stands still for as long.
