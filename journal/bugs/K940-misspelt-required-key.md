@@ -5,3 +5,6 @@
 **Fix.** If an unread key of the table differs from the missing one in a span of at most two characters, the error names that key and its line. `up` says where the token is.
 
 **Test.** `TomlTable.NamesTheLineOfAMisspeltRequiredKey`. **Cost:** none.
+
+A later model-run test misspelt `listen`, `[[nodes]]`, `ip` and `url`, which the fix missed. Any rejection of an absent key now looks for its misspelling, and a transposition counts in short keys too.
+`TomlTable.NamesTheLineOfAMisspeltShortKeyOrList` failed without that.

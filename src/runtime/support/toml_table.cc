@@ -38,12 +38,13 @@ void reject_deep_keys(std::string_view text, const std::filesystem::path& path) 
 
 std::optional<std::string> convert_string(const toml::node& node) { return node.value_exact<std::string>(); }
 
-// Whether the two differ in one span of at most two characters, and agree in at least two.
+// Whether the two differ in one span of at most two characters, and agree in at least two or are transposed.
 bool is_misspelling(std::string_view text, std::string_view key) {
   const size_t prefix_size = std::ranges::mismatch(text, key).in1 - text.begin();
   const size_t suffix_size = std::mismatch(text.rbegin(), text.rend(), key.rbegin(), key.rend()).first - text.rbegin();
   const size_t common_size = std::min({prefix_size + suffix_size, text.size(), key.size()});
-  return common_size >= 2 && common_size + 2 >= std::max(text.size(), key.size());
+  return (common_size >= 2 || std::ranges::is_permutation(text, key)) &&
+         common_size + 2 >= std::max(text.size(), key.size());
 }
 
 // toml++ reports an unquoted string as a value of no type, or as the Boolean or number that starts with its letter.
@@ -111,12 +112,12 @@ struct TomlTable::State {
     return TomlTable(std::make_shared<State>(State{document, &child, fmt::format("{}{}.", key_prefix, key)}));
   }
 
-  [[noreturn]] void reject_missing_key(std::string_view key) const {
+  [[noreturn]] void reject_missing_key(std::string_view key, std::string_view reason = "is required") const {
     for (const auto& [other_key, node] : *table) {
       if (!document->read_nodes.contains(&node) && is_misspelling(other_key.str(), key))
-        reject_value(other_key.str(), fmt::format("may be a misspelling of '{}', which is required", key));
+        reject_value(other_key.str(), fmt::format("may be a misspelling of '{}', which {}", key, reason));
     }
-    reject_value(key, "is required");
+    reject_value(key, reason);
   }
 
   [[noreturn]] void reject_value(std::string_view key, std::string_view reason) const {
@@ -247,7 +248,10 @@ std::vector<TomlTable> TomlTable::get_tables(std::string_view key) const {
   });
 }
 
-void TomlTable::reject_value(std::string_view key, std::string_view reason) const { state_->reject_value(key, reason); }
+void TomlTable::reject_value(std::string_view key, std::string_view reason) const {
+  if (!has_key(key)) state_->reject_missing_key(key, reason);
+  state_->reject_value(key, reason);
+}
 
 void TomlTable::reject_unknown_keys() const {
   for (const auto& [key, node] : *state_->table) {
