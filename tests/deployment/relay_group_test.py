@@ -163,6 +163,16 @@ class RelayGroupTest(ProcessTestCase):
         wait_until(lambda: "\nwovenline_relay_ready 0" in send_request(f"http://{self.get_private_ip(0)}:7501/metrics"),
                    "the metric to follow the drain")
 
+    def test_a_drained_region_has_no_capacity_in_status(self):
+        def fetch_capacities():
+            output = self.run_wovenline("status", "--config", "mesh/operator.toml", expected_status=None).stdout
+            header, *rows = output[output.index("REGION"):].splitlines()[:3]
+            end_index = header.index("CAPACITY") + len("CAPACITY")
+            return [int(row[:end_index].split()[-1]) for row in rows]
+        self.assertGreater(min(fetch_capacities()), 0)
+        self.run_wovenline("policy", "--config", "mesh/operator.toml", "drain", "region", "a")
+        self.assertEqual([capacity > 0 for capacity in fetch_capacities()], [False, True])
+
     def test_a_drained_relay_is_not_ready_before_the_leaders_first_reply(self):
         self.run_wovenline("policy", "--config", "mesh/operator.toml", "drain", "region", "a")
         self.stop_relay(0, signal.SIGKILL)

@@ -27,9 +27,10 @@ json summarize_regions(const json& relays) {
     add_count("relay_count", 1);
     add_count("ready_relay_count", relay.at("state") == "ready");
     add_count("unknown_relay_count", relay.at("state") == "unknown");
-    for (const char* key : {"primary_callers", "capacity_callers", "degraded_callers"}) {
+    for (const char* key : {"primary_callers", "degraded_callers"}) {
       add_count(key, is_running ? relay.at(key).get<uint64_t>() : 0);
     }
+    add_count("capacity_callers", relay.at("state") == "ready" ? relay.at("capacity_callers").get<uint64_t>() : 0);
     region["max_cpu_percent"] =
         std::max(region.value("max_cpu_percent", 0.0), is_running ? 100 * relay.at("cpu_load").get<double>() : 0);
   }
