@@ -18,3 +18,9 @@ Since followers keep the lists too, an election just after the partition no long
 The finder's script passes on real processes with the fix (one run).
 
 **Its tester** saw the calls held when the leader crashed at the partition. A restart of all nodes within one idle timeout of it still releases them.
+
+**A later tester** defeated the hold in two more ways.
+
+- A repeated `PUT` counted as a listing by the standby. The listing now has its own time, which costs 8 bytes a call. `AbsentRelayTest.LiveCallOutlastsAnExpiryAlthoughItsAdmissionIsRepeated` failed without that, and the tester's case passes.
+- A node that restarts just after the partition, and leads before the list is stored, has no list. That is open. Holding every unlisted call that was placed on the relay would keep abandoned calls for 200 minutes after a plain crash (K274).
+  Storing the list at the relay's first silence would write all lists whenever the leader is cut off. Left to try: ask the other nodes for it.

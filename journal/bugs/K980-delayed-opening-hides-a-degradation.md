@@ -9,3 +9,5 @@
 **Test.** `TurnCallerMonitorTest.DelayedOpeningDoesNotEndALaterDegradation` fails with the old date. Its first version passed without the fix, because the opening fell into a report of four slices. The tester's two cases now give 0 of 8.
 
 **Cost.** Three or four bytes for each opening.
+
+A model-run test of the core found the same through callers that reopen a call during an outage of their own link: 3 to 14 of 20. With both fixes its case gives 0 of 20, in two runs.

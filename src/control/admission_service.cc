@@ -13,6 +13,7 @@
 #include "control/relay_outbox.h"
 #include "control/released_calls.h"
 #include "control/request_validation.h"
+#include "control/returning_relay_monitor.h"
 #include "control/turn_caller_monitor.h"
 #include "wire/caller_cost.h"
 
@@ -392,6 +393,7 @@ class AdmissionService::Implementation {
         ++restored_call_count;
       }
       CallActivity& activity = refresh_activity(now, *entry);
+      activity.listing_time = now;
       activity.vacancy_time = kDistantPast;
       if (activity.last_relays[0] != relay) activity.last_relays = {relay, activity.last_relays[0]};
       const bool has_missed_hang_up = activity.hang_up.was_missed(now);
@@ -445,6 +447,7 @@ class AdmissionService::Implementation {
   QualityStore quality_store;
   CallHistoryTable call_histories;
   TurnCallerMonitor turn_callers{call_histories};
+  ReturningRelayMonitor returning_relays{call_histories};
   Ledger ledger;
   // The last batch that an earlier ledger had applied.
   uint64_t cleared_sequence = 0;
@@ -654,6 +657,7 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   for (const CallQuality& quality : report.ended_calls)
     add_session(now, {report.contact.id, self.get_event_time(report.contact.id, quality.session.age_ms), quality});
   self.turn_callers.record_report(now, report);
+  self.returning_relays.record_report(now, report, is_first_report);
   self.held_calls.record_report(now, report);
   if (!is_leader()) {
     self.follow_hang_ups(now, report);

@@ -18,6 +18,8 @@ inline constexpr size_t kCallPrefetchDistance = 8;
 // Where relays last reported a call. It is never stored, and a follower keeps only hang_up.
 struct CallActivity {
   Instant last_active_time = kDistantPast;
+  // By the first of last_relays. A repeated PUT moves only last_active_time.
+  Instant listing_time = kDistantPast;
   // When this leader admitted the call, or a caller closed it. kDistantPast if a relay has listed it since.
   Instant vacancy_time = kDistantPast;
   // When a relay last listed the call that had not done so before.

@@ -17,8 +17,7 @@ const LimitCounter kHeldCallLimit("held_calls",
 
 // A later leader has seen no report of the call.
 bool was_listed_elsewhere(const CallActivity& activity, RelayId relay, Instant start_time) {
-  return activity.last_relays[0] != relay && activity.last_relays[0] != kNoRelay &&
-         activity.last_active_time > start_time;
+  return activity.last_relays[0] != relay && activity.last_relays[0] != kNoRelay && activity.listing_time > start_time;
 }
 
 }  // namespace

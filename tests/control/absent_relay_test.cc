@@ -136,6 +136,21 @@ TEST_F(AbsentRelayTest, LiveCallOutlastsAnExpiryAlthoughItsStandbysListedItLast)
   EXPECT_FALSE(has_call("moved"));
 }
 
+TEST_F(AbsentRelayTest, LiveCallOutlastsAnExpiryAlthoughItsAdmissionIsRepeated) {
+  const CallId call_id = execute_request(make_put("live")).record.call_id;
+  for (const RelayId relay : {1, 2}) mesh_.get_report(relay).active_calls = {{call_id}};
+  run_for(10s);
+  mesh_.set_running(2, false);
+  run_for(9s);
+  mesh_.get_report(1).active_calls = {};
+  run_for(20s);
+  ASSERT_EQ(execute_request(make_put("live")).outcome, CallOutcome::kOk);
+  wait_for_expiry();
+  wait_for_expiry();
+  ASSERT_FALSE(has_relay(2));
+  EXPECT_TRUE(has_call("live"));
+}
+
 TEST_F(AbsentRelayTest, LiveCallOutlastsAnExpiryAlthoughAnElectionFollowsThePartition) {
   mesh_.get_report(2).active_calls = {{execute_request(make_put("live")).record.call_id}};
   service_->step_down();
