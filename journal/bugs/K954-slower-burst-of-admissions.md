@@ -1,14 +1,19 @@
-# K954: a burst of admissions is a third slower than on 0.3.0 (open)
+# K954: a burst of admissions was a third slower than on 0.3.0
 
-**Found by** the benchmark of the fixes' cost: three alternating runs of `bench/admission/run.sh build --nodes 3 --sustained_seconds 4 --event_seconds 0` on an idle 32-core EPYC VM.
+**Found by** the benchmark of the fixes' cost: three alternating runs of `bench/admission/run.sh build --nodes 3 --sustained_seconds 4 --event_seconds 0` on an idle 32-core EPYC VM. No request failed.
 
-| Median and range | 219f7c06 | 6dbd542c |
-|---|---|---|
-| Burst, admissions a second, of 55,000 offered | 54,941 (47,487 to 54,944) | 35,912 (29,064 to 36,457) |
-| Its median latency, ms | 15 (11 to 181) | 2,477 (1,373 to 2,644) |
-| The leader's cores in the burst | 4.2 (4.0 to 4.4) | 3.0 (2.6 to 3.0) |
-| p99 at 8,000 calls a second, ms | 14.4 (11.0 to 48.0) | 13.7 (12.6 to 13.7) |
-| Cores at that rate: leader; follower | 1.65; 0.84 | 1.77; 1.02 |
+**Cause.** `perf` put 31% of the nodes' samples in `CallHistoryTable::add_report`, which holds the service's lock. To find deleted calls that a relay still lists (K706), it searched an ordered table of all histories for each listed call.
+It does that for relays of 0.3.0, which the benchmark imitates, and for all relays during 30 s after they have been without a leader.
 
-No request failed. The cause is not traced, and the earlier measurement of the fixes did not record the burst. The leader uses less CPU while it is slower, so a wait for the service's lock, or in the forwarding, is likely.
-Candidates are the work for each load report (K705, K946, K709) and the deadlines of forwarded requests (K800).
+**Fix.** A sharded hash set has the IDs of the deleted calls. `HeldCalls` compares its sorted lists in one pass.
+
+| Median and range | 219f7c06 | Before, at 6dbd542c | 219f7c06 | After, at e4054679 |
+|---|---|---|---|---|
+| Admissions a second, of 55,000 offered | 54,941 (47,487 to 54,944) | 35,912 (29,064 to 36,457) | 54,886 (37,439 to 54,936) | 50,828 (48,441 to 52,529) |
+| Their median latency, ms | 15 (11 to 181) | 2,477 (1,373 to 2,644) | 41 (21 to 1,284) | 215 (191 to 258) |
+
+The run of 37,439 waited for its virtual CPUs twelve times as long as the next worst of that build.
+
+**Test.** None: the change has no effect but time, and CI has no timed tests. The benchmark shows it.
+
+**What remains, as the cost of the round's fixes.** About 7% of the burst's rate, so one run of three missed 50,000. `HeldCalls` had 6% of the samples, and was not profiled again.

@@ -31,6 +31,12 @@ TEST(TomlTable, NamesTheLineOfAMisspeltRequiredKey) {
   EXPECT_THAT([&] { parse_toml("id = 1\n").get_string("ip"); }, throws_input_error("key 'ip': is required"));
 }
 
+TEST(TomlTable, NamesTheLineOfAMisspeltShortKeyOrList) {
+  EXPECT_THAT([&] { parse_toml("id = 1\npi = 'a'\n").get_string("ip"); }, throws_input_error(":2: key 'pi': may be"));
+  EXPECT_THAT([&] { parse_toml("id = 1\nlistne = []\n").reject_value("listen", "needs an address"); },
+              throws_input_error(":2: key 'listne': may be a misspelling of 'listen', which needs an address"));
+}
+
 TEST(TomlTable, RefusesWrongTypesRangesAndMissingKeys) {
   const TomlTable root = parse_toml("count = 9\nratio = nan\nflag = 1\naddress = 'host:1'\n");
   EXPECT_THAT([&] { root.get_integer("count", 1, 8); }, throws_input_error(":1: key 'count': must be from 1 to 8"));
