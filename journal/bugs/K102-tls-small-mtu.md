@@ -32,3 +32,8 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - With silent MTUs of 576 and 1,000 bytes, from the start, in mid-call and with a late camera, video was whole after a
   few seconds and audio was unharmed.
+
+## Audio above 160 kbit/s (open)
+
+Calculated. Segments of 536 bytes pass every MTU, but at 2% loss and 120 ms TCP then carries about 300 kbit/s, which [starved such audio](K149-small-segments-starve-audio.md). With full segments, only a stall shows a smaller MTU:
+300 ms and three round trips, and then three round trips for a new stream. That exceeds 1 s from 117 ms on. A standing second stream with small segments would avoid the second part, so the limit is not physical. It was not built.

@@ -57,3 +57,7 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - After the repair, two outages leave 99.8% of audio.
 
 `TlsOutageTest.SecondOutageDuringTheReplacementsHandshakeIsNoSmallMtu` fails without that repair.
+
+## Links near the audio's rate
+
+[K1062](K1062-copies-collapse-a-narrow-tls-link.md) fixed most of the collapse above that rate. `tls_collapses_at_the_audio_rate` is the expected failure for the rest.

@@ -16,3 +16,7 @@ the longest wait fell from 1,142 to 715 ms.
 Each entry is from a separate model-run test, of the fix as it stood then.
 
 - After outages of 0.5 to 12 s, audio resumed within 0.6 s.
+
+## Narrow links (open)
+
+`short_outage_over_tls_on_a_narrow_link` has gaps of about 2.4 s after an outage of 0.5 s. [K1062](K1062-copies-collapse-a-narrow-tls-link.md) has the trace and the attempts.

@@ -21,3 +21,11 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 
 - Tried eight outages of 0.2 to 1 s on a lossy link with a round trip of 160 ms. All calls were on UDP afterwards, with
   all their audio.
+
+## What a protocol could reach
+
+Calculated, with a round trip R of the caller's link. Suspicion cannot precede a missing acknowledgement, and TCP needs R before it carries data. Audio in its first data would resume after
+about 120 ms + 2 R, so a protocol could keep the promise up to R = 440 ms, which is beyond any link that meets the deadline. The limit is therefore not physical.
+
+The two further round trips are the handshake of TLS and the hello. Removing them needs a hello inside the ClientHello and a session that starts before TLS has finished, or a standing TLS connection for every caller on UDP.
+The first changes the handshake on both sides, and the second costs each relay a stream per caller. Neither was built. The same holds for [K78](K78-address-change-over-tls.md) and [K222](K222-slow-search-over-tls.md).

@@ -29,7 +29,7 @@ class AccessRateControllerTest : public testing::Test {
   Duration run_for(Duration duration) {
     Duration max_queue_delay{};
     for (const Instant end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
-      deliver_feedback();
+      if (now_ >= pause_end_time_) deliver_feedback();
       const DataRate send_rate = update_send_rate();
       auto size = static_cast<uint32_t>(std::clamp(send_rate.get_bytes_in(10ms), 200.0, 1200.0));
       if (max_lossless_size_ > 0) size = std::min<size_t>(size, decision_.rate.max_datagram_size);
@@ -54,6 +54,9 @@ class AccessRateControllerTest : public testing::Test {
   uint32_t max_lossless_size_ = 0;
   Instant now_{10s};
   Instant busy_end_time_;
+  bool uses_tls_ = false;
+  // The peer sends no feedback until then.
+  Instant pause_end_time_;
   LinkDecision decision_;
   AccessPolicy policy_{{}, now_, 1};
 
@@ -81,7 +84,8 @@ class AccessRateControllerTest : public testing::Test {
             .round_trip = round_trip_,
             .bytes_in_flight = bytes_in_flight_,
             .oldest_unacknowledged_time = in_flight_.empty() ? kNever : in_flight_.front().send_time,
-            .last_receive_time = now_};
+            .last_receive_time = receive_time_,
+            .is_repairable = !uses_tls_};
   }
 
   void send_datagram(uint32_t size) {
@@ -98,6 +102,7 @@ class AccessRateControllerTest : public testing::Test {
 
   // Every 20 ms, an acknowledgement arrives after a constant delay.
   void deliver_feedback() {
+    receive_time_ = now_;
     if (now_.time_since_epoch() % 20ms != 0ms) return;
     std::vector<DatagramDelivery> deliveries;
     for (; !in_flight_.empty() && in_flight_.front().arrival_time + 30ms <= now_; in_flight_.pop_front()) {
@@ -125,6 +130,7 @@ class AccessRateControllerTest : public testing::Test {
   }
 
   Instant last_arrival_time_;
+  Instant receive_time_;
   double credit_bytes_ = 0;
   size_t bytes_in_flight_ = 0;
   uint32_t unreported_lost_bytes_ = 0;
@@ -142,6 +148,18 @@ TEST_F(AccessRateControllerTest, FastLinkWithJitterIsNotPaced) {
   run_for(30s);
   EXPECT_FALSE(policy_.get_rate_controller().get_capacity());
   EXPECT_EQ(decision_.rate.rate, DataRate());
+}
+
+// K244. The silence resembles a collapse of TCP, which leaves a capacity for audio alone.
+TEST_F(AccessRateControllerTest, VideoFitsWithinASecondOfAPeersPauseOverTls) {
+  uses_tls_ = true;
+  video_rate_ = DataRate::from_kbit_s(500);
+  run_for(4s);
+  pause_end_time_ = now_ + 2s;
+  run_for(2s);
+  ASSERT_LT(get_capacity_kbit_s(), video_rate_.to_kbit_s());
+  run_for(1s);
+  EXPECT_GT(get_capacity_kbit_s(), (kEssentialRate + video_rate_).to_kbit_s());
 }
 
 class LargeDatagramLossTest : public AccessRateControllerTest {

@@ -10,7 +10,6 @@
 #include "sdk/middlebox.h"
 #include "sdk/recording_caller.h"
 #include "sdk/test_mesh.h"
-#include "support/expected_failure.h"
 #include "support/private_network.h"
 
 namespace wovenline {
@@ -151,7 +150,8 @@ TEST_F(MiddleboxTest, ConnectsOverTlsIfUdpIsBlockedFromTheStart) {
   EXPECT_TRUE(caller.call.get_statistics().uses_tls);
 }
 
-TEST_F(MiddleboxTest, VideoIsExpectedToReturnSlowlyAfterATlsReceiverStalls) {
+// K244.
+TEST_F(MiddleboxTest, VideoReturnsSoonAfterATlsReceiverStalls) {
   middlebox.max_datagram_size = 0;
   std::array<int, kLayerCount> packet_counts{};
   CallOptions options{.ticket = encode_ticket(tickets[0])};
@@ -178,8 +178,7 @@ TEST_F(MiddleboxTest, VideoIsExpectedToReturnSlowlyAfterATlsReceiverStalls) {
   }
   send_for(2s, false);
   ASSERT_GT(packet_counts[WOVENLINE_LAYER_AUDIO], 0);
-  report_expected_failure(packet_counts[WOVENLINE_LAYER_VIDEO0] < packet_counts[WOVENLINE_LAYER_AUDIO] / 2,
-                          "K244: video returns seconds after audio when a receiver over TLS has stalled");
+  EXPECT_GE(packet_counts[WOVENLINE_LAYER_VIDEO0], packet_counts[WOVENLINE_LAYER_AUDIO] / 2);
 }
 
 TEST_F(MiddleboxTest, IdleTcpConnectionsDoNotLockOutATlsCaller) {

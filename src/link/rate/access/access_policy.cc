@@ -158,7 +158,10 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, size_t former_datagra
   const Instant now = summary.now;
   const AccessDemand& demand = get_demand();
   AccessRateController& controller = get_controller();
-  if (stream_.detect_collapse(summary, demand.carried_video_rate)) adopt_capacity(now, get_audio_only_capacity());
+  if (stream_.detect_collapse(summary, demand.carried_video_rate)) {
+    adopt_capacity(now, get_audio_only_capacity());
+    if (stream_.follows_silence(now)) controller.expedite_pulses();
+  }
   window_.set_adaptive_video(demand.has_adaptive_video() && !stream_.is_active());
   // The capacity of a stalling link is soon out of date, so the rate in use bounds its window, even in a pulse.
   const DataRate used_rate = demand.get_protected_audio_rate() + std::max(demand.carried_video_rate, kMinVideoRate);

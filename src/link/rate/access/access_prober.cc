@@ -43,6 +43,12 @@ bool AccessProber::finish_pulse(Instant now, Instant acknowledged_send_time, Dat
   return false;
 }
 
+void AccessProber::expedite_pulses() {
+  failure_count_ = 0;
+  success_count_ = kPulseGains.size() - 1;
+  hold_start_time_ = kDistantPast;
+}
+
 void AccessProber::postpone_pulses(Instant now, bool has_capacity_fallen) {
   failure_count_ = has_capacity_fallen ? 1 : std::clamp(failure_count_ + (pulse_ ? 1 : 0), 1, kMaxFailureCount);
   success_count_ = 0;

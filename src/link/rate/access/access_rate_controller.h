@@ -22,6 +22,8 @@ class AccessRateController {
   void discard_pending_feedback(Instant now);
   // Takes over a capacity that was not measured here.
   void adopt_capacity(Instant now, DataRate capacity);
+  // The capacity is probably far too low.
+  void expedite_pulses() { prober_.expedite_pulses(); }
 
   // nullopt while the link has shown no limit that matters to the call.
   std::optional<DataRate> get_capacity() const;

@@ -23,6 +23,8 @@ constexpr DataRate kMaxStalledRate = DataRate::from_kbit_s(300);
 // A stall behind a queue is a collapse after this long, just before the link gives up its gaps and sends video again.
 // Without a queue, random loss or an outage is more likely, and it takes twice as long.
 constexpr Duration kCollapseTime = 350ms;
+// Two timeouts of TCP.
+constexpr Duration kMinSilenceDuration = 2 * kMaxTcpTimeout;
 // A controller that has just shed a layer has measured the new capacity, and a stall is left over from the old one.
 constexpr Duration kMeasurementLifetime = 800ms;
 // Two audio packets then share their headers and TCP's acknowledgement, which saves a quarter of the bytes.
@@ -77,6 +79,7 @@ bool StreamPolicy::detect_collapse(const LinkSummary& summary, DataRate video_ra
   if (!is_active_) return false;
   const Instant now = summary.now;
   const Duration round_trip_time = summary.round_trip.get_minimum();
+  if (now - summary.last_receive_time > kMinSilenceDuration) silence_time_ = now;
   const Duration lateness = now - std::min(summary.oldest_unacknowledged_time, now) - round_trip_time;
   const DataRate max_rate = std::min((video_rate + summary.audio_rate) * kMaxStalledShare, kMaxStalledRate);
   is_stalled_ = video_rate > DataRate() && !is_video_starting_ && lateness > round_trip_time + kRetransmissionMargin &&
@@ -85,6 +88,8 @@ bool StreamPolicy::detect_collapse(const LinkSummary& summary, DataRate video_ra
   if (now - shed_time_ < kMeasurementLifetime) return false;
   return is_stalled_ && lateness > kCollapseTime * (now - queue_time_ < kMaxTcpTimeout ? 1 : 2);
 }
+
+bool StreamPolicy::follows_silence(Instant now) const { return now - silence_time_ < kMinSilenceDuration; }
 
 void StreamPolicy::adjust_decision(const LinkSummary& summary, Duration path_round_trip_time, bool is_audio_only,
                                    LinkDecision& decision) {

@@ -29,6 +29,8 @@ class StreamPolicy {
   // rate is what video could use over UDP.
   DataRate limit_video_rate(DataRate rate) const;
 
+  // Whether nothing has recently arrived for longer than a full queue explains, as from a paused peer or in an outage.
+  bool follows_silence(Instant now) const;
   bool is_active() const { return is_active_; }
   // Whether nothing has arrived since record_close.
   bool is_closed() const { return is_closed_; }
@@ -42,6 +44,7 @@ class StreamPolicy {
   Duration queue_delay_{};
   // When feedback last showed a queue in the sending direction.
   Instant queue_time_ = kDistantPast;
+  Instant silence_time_ = kDistantPast;
   Instant close_time_ = kDistantPast;
   // kNever before the first video.
   Instant video_start_end_time_ = kNever;
