@@ -13,3 +13,28 @@ The safe decision would cost, in this order: an hour of credit after every route
 The property test has allowances for the last two, which end with the next exchange. `UndecidableSeedsHaveAFalseBound*` has a seed of each of the first two.
 
 The converse costs audio: a route change that keeps the round trip has the timestamps of a standstill, and is covered (`RouteChangeThatKeepsTheRoundTrip*`; [K718](K718-true-clocks-lose-credit-after-a-reboot.md)).
+
+## Counts
+
+Simulated, before and after K1000 to K1003.
+
+| Faults | Cases | Before | After |
+|---|---|---|---|
+| Standstills and suspensions of relays and callers: false bounds | 100,000 from seed 2000000 before, and from 6000000 after | 10, of which 1 is of these kinds | 5, all of these kinds |
+| False kernels too: false bounds | 4,000 from 300000 | 34 | 20 |
+| True clocks: false bounds; cases that end without credit | 4,000 from 300000 | 0; 53 | 0; 62 |
+
+Seeds 6010705, 6059476, 6084775 and 6088861 are of the first kind. In 6097179 the sender's uplink grew by about the error of its suspension, which is the second. These five were classified by their histories. The cases with false kernels are those of [K716](K716-false-kernels-on-an-asymmetric-trunk.md), and are not all shown to be undecidable.
+
+## Breaches of `search-faults`
+
+No seed delivered a late packet. Those that lose audio on most seeds of their scenario:
+
+| Option and seed | Cause |
+|---|---|
+| `--clock-faults` 851000192, 882001432 | No synchronized kernel, and a route change that moves delay to the other direction. The proof would need the least delay of both routes, which a standstill makes false. |
+| `--clock-faults` 851000138 | Callers stay on a remote relay behind a policer, as in K834 (read from the scenario and its routes) |
+| `--unreported-clock-faults` 851000196, 851000286, 87200227 | A reboot with a false kernel, or during a route change, on a round trip over 400 ms (K718) |
+| `--unreported-clock-faults` 851000271 | The sender does not find the one pair of relays whose link is 220 ms in place of 380 ms. Not traced further. |
+
+Seeds 851000260, 851000294, 851000398, 87100299 and 87200195 fail on none of 8 or 10 other seeds of their scenarios, and 87200153 on 2 of 10. They were not traced. 87100260 and 882000979 pass.

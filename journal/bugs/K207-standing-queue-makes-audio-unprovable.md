@@ -101,3 +101,14 @@ The sections above describe mesh time. The retained bounds now lose only the dri
 
 The rest is undecidable while the queues stand. Let the two callers' clocks drift apart by 200 ppm, and let the least queue on the way forward grow, and the one on the way back shrink, by 0.2 ms a second. All timestamps equal those of equal clocks and unchanged queues,
 until the way back has no queue left. Only an exchange through a shorter queue, or `read_utc_us`, excludes that, and pulses that empty the queue cost up to 37% of the audio.
+
+## `shared_clock_step_behind_standing_queues`
+
+It meets its `[expect]`, but has windows under 98% on every seed that was tried. The clocks are not the cause. Simulated, three seeds each:
+
+| | Audio | Discarded in time | Bad windows |
+|---|---|---|---|
+| The scenario | 99.0 to 99.4% | 0.03 to 0.40% | 7.1 to 7.9% |
+| Without the step | 99.4% | 0.06 to 0.10% | 5.6 to 7.9% |
+
+The rest never arrives in time. Audio takes 250 ms through the two queues, so a packet that one of them drops cannot be resent, as in [K139](K139-unseen-paths-and-bottlenecks.md). No fix was tried. `SeedDependentScenario` has it as an expected failure.

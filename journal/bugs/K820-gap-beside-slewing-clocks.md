@@ -14,3 +14,7 @@ flows on routes of over 400 ms. The scenario now fails on 5 of 72 seeds, which c
 
 After the reboot, the slow trunks advertised half of their round trip, 220 ms in place of about 400. Advertising the longer delay by the wall clocks even without credit corrected that figure, but the flows still took those routes:
 5 of 48 seeds failed against 4, so it was not kept. Left to try: tell that jitter from a queue, or move no audio to a route that misses its deadline.
+
+## The test
+
+`jitter_hides_the_one_fast_trunk` is the same network without any fault of a clock, and shows the bug on 3 of 40 seeds. It is the expected failure now. The first scenario shows it on 4 of 40, but not on its three seeds, which keep their bounds in `FormerIssue`.
