@@ -16,6 +16,11 @@ again every 3 s. `connect` with `AF_UNSPEC` releases a port that Linux chose its
 
 **Limit.** A call that works over TLS or another relay keeps its port, and stays there. Without TLS, a crash costs about 2 s if all other relays are behind stale entries.
 
+## The limit no longer shows
+
+A dial after a failure now takes a source port of its own. On virtual time, with the first port blocked to every other relay, a crash without TLS gave gaps of at most 300 ms, at 75 times from 0.1 to 30 s after the block.
+`StaleNatEntryTest` keeps seven of them. It was not run on real processes. Only a crash in a call's first 0.6 s, on a port that never reached the standbys, took 1.3 s; a new flow has no stale entry.
+
 ## Report of its tester
 
 Each entry is from a separate model-run test, of the fix as it stood then. The text above has the later repairs.

@@ -12,6 +12,7 @@ class MemoryMesh::Sink final : public DatagramSink {
   void commit_datagram(const NetworkPath& path, size_t size) override {
     SocketAddress source = source_;
     source.port += path.network_id * kNetworkPortStep;
+    mesh_.port_index_ = path.port_index;
     for (const RelayConfig& config : mesh_.configs_) {
       if (!path.remote.ip.is_ipv4() && config.self.addresses.front() == source_) source = config.self.addresses.back();
     }

@@ -77,6 +77,9 @@ class MemoryMesh {
     return true;
   }
 
+  // For a filter: the NetworkPath::port_index of the datagram. It does not change the source address.
+  uint8_t get_port_index() const { return port_index_; }
+
   Instant get_time() const { return now_; }
   Relay& get_relay(RelayId id) { return *relays_[id - 1]; }
   const SocketAddress& get_address(RelayId id) const { return configs_[id - 1].self.addresses.front(); }
@@ -97,6 +100,7 @@ class MemoryMesh {
   void run_caller(Caller& caller);
 
   Instant now_{1000s};
+  uint8_t port_index_ = 0;
   SeededEntropy entropy_{1};
   Random random_{2};
   MeshKeys keys_{{{1, {7}}}};

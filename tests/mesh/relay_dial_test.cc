@@ -132,6 +132,30 @@ TEST_F(RelayDialTest, CrashTakesUnderASecondWhenOnlyTlsReachesTheOtherRelays) {
   EXPECT_EQ(measure_received_audio(2s), 1);
 }
 
+// K82. The caller's first port reaches only relay 1. The parameter is the time from then to its crash, in ms.
+class StaleNatEntryTest : public RelayDialTest, public testing::WithParamInterface<int> {};
+
+TEST_P(StaleNatEntryTest, CrashTakesUnderASecondWithoutTls) {
+  Ticket ticket = mesh_.issue_ticket(5, 0, {1, 2, 3}, {4});
+  ticket.region = "a";
+  caller_ = &mesh_.add_caller(ticket);
+  mesh_.run_for(5s);
+  bool has_crashed = false;
+  mesh_.filter = [&](MemoryMesh::Datagram& datagram) {
+    if (datagram.source == mesh_.get_address(1) || datagram.destination == mesh_.get_address(1)) return !has_crashed;
+    return datagram.source != caller_->address || mesh_.get_port_index() != 0;
+  };
+  mesh_.run_for(GetParam() * 1ms);
+  has_crashed = true;
+  mesh_.run_for(30ms);
+  const size_t delivery_count = caller_->deliveries[0].size();
+  mesh_.run_for(900ms);
+  EXPECT_GT(caller_->deliveries[0].size(), delivery_count);
+  EXPECT_EQ(measure_received_audio(1s), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(RelayDial, StaleNatEntryTest, testing::Range(100, 12'000, 1700));
+
 TEST_F(RelayDialTest, FallbackTriesAStandbyWhenTlsDoesNotReachThePrimary) {
   address_without_tls_ = mesh_.get_address(1);
   start_call();
@@ -295,6 +319,51 @@ TEST_F(RelayDialTest, CallerReturnsToTlsWhenUdpIsThrottledAfterALongBurst) {
   mesh_.run_for(12s);
   EXPECT_EQ(measure_received_audio(50s), 1);
   EXPECT_TRUE(get_statistics().uses_tls);
+}
+
+// K1081. The downlink queues UDP for up to 400 ms at 80 kbit/s, just below the audio's rate.
+TEST_F(RelayDialTest, CallIsExpectedToStayBehindAUdpShaperJustBelowItsAudio) {
+  access_delay_ = 15ms;
+  start_call();
+  caller_->payload_sizes = peer_.payload_sizes = {160};
+  mesh_.run_for(5s);
+  mesh_.filter = [this, filter = mesh_.filter, idle_time = kDistantPast](MemoryMesh::Datagram& datagram) mutable {
+    if (datagram.destination == caller_->address && datagram.transport == Transport::kUdp) {
+      if (idle_time > mesh_.get_time() + 400ms) return false;
+      idle_time = std::max(idle_time, mesh_.get_time()) + (std::ssize(datagram.bytes) + 28) * 100us;
+      datagram.arrival_time = idle_time + MemoryMesh::kDelay;
+    }
+    return filter(datagram);
+  };
+  mesh_.run_for(10s);
+  const double share = measure_received_audio(20s);
+  EXPECT_GE(share, 0.7);
+  report_expected_failure(share < 0.98, "the call stays on UDP, with an audio share of " + std::to_string(share));
+}
+
+// K1083
+TEST_F(RelayDialTest, ReplayOmitsAudioThatWasReportedAsDropped) {
+  start_call();
+  mesh_.run_for(5s);
+  caller_->payload_sizes = {};
+  std::vector<uint32_t> dropped_indexes;
+  const auto send_audio = [&] {
+    if (mesh_.send_frame(*caller_, Layer::kAudio, 1, 160) == SendResult::kDropped)
+      dropped_indexes.push_back(caller_->offered_counts[0] - 1);
+    mesh_.run_for(20ms);
+  };
+  Instant idle_time = kDistantPast;
+  bool has_crashed = false;
+  mesh_.filter = [&](MemoryMesh::Datagram& datagram) {
+    if (has_crashed) return datagram.destination != mesh_.get_address(1) && datagram.source != mesh_.get_address(1);
+    return datagram.source != caller_->address || mesh_.pass_bottleneck(datagram, 200us, idle_time);
+  };
+  // The link refuses the audio beyond its capacity. The crash then starts a replay.
+  for (int step = 0; step < 500 && dropped_indexes.size() < 5; ++step) send_audio();
+  ASSERT_EQ(dropped_indexes.size(), 5U);
+  has_crashed = true;
+  for (int step = 0; step < 50; ++step) send_audio();
+  for (const uint32_t index : dropped_indexes) EXPECT_FALSE(peer_.deliveries[0].contains(index)) << index;
 }
 
 // The parameters are the throttle's burst, and the jitter of TLS.

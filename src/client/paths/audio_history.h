@@ -20,6 +20,8 @@ class AudioHistory {
     entry.pairs = {};
   }
 
+  void remove_packet(uint16_t sequence) { get_entry(sequence).options.latest_departure = kDistantPast; }
+
   bool is_current(Instant now, uint16_t sequence) { return get_entry(sequence).send_time == now; }
   void record_send(uint16_t sequence, const CandidatePair& pair) { get_entry(sequence).pairs.push_back(pair); }
 

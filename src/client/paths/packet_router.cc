@@ -25,8 +25,17 @@ bool PacketRouter::send_packet(const Packet& packet, const MessageOptions& optio
   const CandidatePair selected{attachments_.get_primary()->get_path().id, plan.selected.egress};
   if (is_video(packet.header.stream) || packet.header.stream == Stream::kData || selected != plan.selected)
     return send_on_pair(selected, packet, options, false);
+  if (packet.header.stream != Stream::kAudio) return send_by_plan(packet, options);
+  history_.add_packet(context_.now, packet, options);
+  const bool is_sent = send_by_plan(packet, options);
+  // The application is told that the packet was dropped, so no replay may deliver it.
+  if (!is_sent) history_.remove_packet(packet.header.sequence);
+  return is_sent;
+}
+
+bool PacketRouter::send_by_plan(const Packet& packet, const MessageOptions& options) {
+  const SendPlan& plan = table_.get_send_plan();
   const bool is_audio = packet.header.stream == Stream::kAudio;
-  if (is_audio) history_.add_packet(context_.now, packet, options);
   // An ingress would police a second audio packet, so it makes the duplicate itself.
   if (is_audio && plan.duplicate && plan.duplicate->path_id == plan.original.path_id)
     return send_on_pair(plan.original, packet, options, false, plan.duplicate->egress);

@@ -31,6 +31,8 @@ class PacketRouter {
   void fill_report(PeerReport& report) const;
 
  private:
+  // Sends audio or a report on the original and the duplicate pair. Returns whether a link accepted it.
+  bool send_by_plan(const Packet& packet, const MessageOptions& options);
   // Returns true if it has queued a datagram.
   bool update_plan();
   bool probe_standbys();
