@@ -214,6 +214,14 @@ std::array<std::optional<ReceptionCounts>, 2> CallHistoryTable::add_session(Inst
   return {get_known_total(history, 0), get_known_total(history, 1)};
 }
 
+void CallHistoryTable::add_failed_instance(Instant now, CallId call_id, ParticipantIndex participant,
+                                           uint32_t instance_id) {
+  Entry* entry = find_or_add_entry(call_id);
+  if (entry == nullptr) return;
+  entry->history.qualities[participant].add_failed_instance(instance_id);
+  schedule_check(now, call_id, *entry);
+}
+
 LiveSessionPage CallHistoryTable::list_live_sessions(CallId first_call_id) {
   std::vector<ReportedSession> sessions;
   auto next = entries_.lower_bound(first_call_id);

@@ -110,6 +110,8 @@ class CallHistoryTable {
   void restore_checkpoint(HistoryCheckpoint checkpoint);
   void add_deletion(const CallRecord& record, Instant min_admission_time, bool is_leader);
   void add_status_change(const ReportedStatusChange& change);
+  // The counts of a TURN participant's instance are lost with its relay.
+  void add_failed_instance(Instant now, CallId call_id, ParticipantIndex participant, uint32_t instance_id);
   // Precedes each take_ended_calls whose status changes or progress are used.
   void set_ledger_current(bool is_current);
   // No batch after sequence had been stored at time.

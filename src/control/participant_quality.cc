@@ -50,6 +50,7 @@ bool ParticipantQuality::add_record(const CallQuality& record) {
   auto instance = std::ranges::find(instances_, record.instance_id, &Instance::id);
   if (instance == instances_.end()) {
     if (instances_.size() == kMaxInstanceCount) merge_instance();
+    std::erase(failed_ids_, record.instance_id);
     instance = instances_.insert(instances_.end(), {record.instance_id});
   }
   const auto get_progress = [](const auto& snapshot) {
@@ -70,11 +71,18 @@ void ParticipantQuality::add_peer_counts(const ReceptionCounts& peer_counts) {
     heard_instance_count_ = std::max(heard_instance_count_, peer_counts.peer_restart_count + 1);
 }
 
+void ParticipantQuality::add_failed_instance(uint32_t id) {
+  if (failed_ids_.size() < kMaxInstanceCount && std::ranges::count(failed_ids_, id) == 0 &&
+      std::ranges::count(instances_, id, &Instance::id) == 0)
+    failed_ids_.push_back(id);
+}
+
 size_t ParticipantQuality::count_known_instances() const {
   size_t takeover_count = 0;
   for (const Instance& instance : instances_) takeover_count += instance.counts.takeover_count;
   // Each takeover has a predecessor.
-  return std::max<size_t>({count_reported_instances(), heard_instance_count_, takeover_count + (takeover_count > 0)});
+  return std::max<size_t>(
+      {count_reported_instances() + failed_ids_.size(), heard_instance_count_, takeover_count + (takeover_count > 0)});
 }
 
 std::optional<ReceptionCounts> ParticipantQuality::get_total() const {

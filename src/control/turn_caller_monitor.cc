@@ -105,6 +105,7 @@ void TurnCallerMonitor::report_failures(Instant now, const RelayRegistry& regist
       Caller* caller = find_caller(incarnation, listing);
       if (caller == nullptr || caller->state != Caller::State::kServed) continue;
       caller->state = Caller::State::kReported;
+      histories_.add_failed_instance(now, listing.second.first, listing.second.second, caller->instance_id);
       // The earliest time of the failure, so that the status of any successor follows it.
       add_status(now, process.report_time, listing.second, StatusReason::kNoRelay, process.report_stamp);
     }

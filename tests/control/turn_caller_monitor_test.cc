@@ -53,6 +53,24 @@ TEST_F(TurnCallerMonitorTest, CrashIsReportedOnceAndEndsAtAnotherRelay) {
   EXPECT_THAT(collect_reasons(30s), ElementsAre(StatusReason::kNone));
 }
 
+// No successor or peer knows of the first instance if the clients reconnect with new peer connections.
+TEST_F(TurnCallerMonitorTest, CrashMakesQualityIncompleteUntilThatInstanceIsReported) {
+  const auto report_close = [&](uint32_t instance_id) {
+    mesh_.get_report(2).ended_calls = {{.call_id = call_id_,
+                                        .participant = 1,
+                                        .counts = {.is_final = true},
+                                        .session = {SessionEnd::kClosed},
+                                        .instance_id = instance_id}};
+    run_for(kLoadReportInterval);
+    return service_->get_quality_store().find_entry("call-0")->records[1].value().is_final;
+  };
+  mesh_.set_running(1, false);
+  run_for(2s);
+  serve_client(2, 8);
+  EXPECT_FALSE(report_close(8));
+  EXPECT_TRUE(report_close(7));
+}
+
 TEST_F(TurnCallerMonitorTest, GetNamesTheServingRelayUntilItFails) {
   EXPECT_THAT(execute_request({CallMethod::kGet, "call-0"}).turn_relays, ElementsAre(kNoRelay, 1));
   mesh_.set_running(1, false);
