@@ -9,3 +9,17 @@ eight over TCP 241 to 482 ms. Test: `TurnFailoverTest.OnlyThePairWithThePeersLow
 A TURN peer that has no candidate of as low a priority, such as one with only UDP, still leaves the client to libwebrtc's timeout.
 
 No independent test of this fix has been made.
+
+## A peer with only UDP
+
+`BasicIceController::PruneConnections` prunes each pair that does not outrank the selected one, until that has been silent for 2.5 s. A pair's priority is that of its lower candidate, which for the offer is the client's own at the standby.
+These ways around it were examined on paper against that source, and none was built.
+
+| Option | Why it fails |
+|---|---|
+| A lower priority or a higher network cost for the peer | Both are in the peer's signed check or its SDP. |
+| The standby first in `ice_servers` | Clients that use only the first URL would go to the standby, and a takeover in the other direction stays slow. |
+| The client's own TCP allocation for the selected pair | All its media would cross TCP. |
+| A standby pair that has been answered once | The client selects it at once, and deletes it when it stays silent. |
+
+`TurnFailoverTest.OfferIsExpectedNotToOutrank*` shows that the selected pair has such a candidate. It has no model of libwebrtc.

@@ -12,4 +12,8 @@
 
 The finder's script passes on real processes with the fix (one run). It lost 1 packet in four drains.
 
-**Its tester** still saw 3 to 6 lost packets, in place of 15, at the SIGTERM of a relay that the SDK peer shared, on a loaded host. That is not traced.
+**Its tester** still saw 3 to 6 lost packets, in place of 15, at the SIGTERM of a relay that the SDK peer shared, on a loaded host.
+
+**The rest.** An SDK that shares the relay moves to the same standby, and addresses the former egress from there. That relay could not pass the packet back to its ingress.
+The ingress now delivers a packet itself if it is sealed for a TURN instance that serves there (`CallerSession::select_local_egress`). Letting the old instance open such packets was rejected on paper, because both would deliver a duplicate.
+`TurnSdkPeerTest.StopLosesNoAudioOfThePeer` lost 4 of 410 packets without that. It costs a table lookup for each packet of an SDK whose peer's standby is its ingress.

@@ -14,3 +14,6 @@ Behind a partition, 4 of 4 live calls got 404 at their relay's expiry, despite [
 The finder's script passes on real processes with the fix (one run).
 
 **Its tester** saw in one run that the peer has `degraded: false` for 1.4 s during an unanswered takeover, and that the record gains a session of 3 s.
+
+The unanswered instance's reports made it look like a muted caller, and its session counted all that it had sent as on time. After 1.2 s its reports now say that it receives nothing, and its packets count as estimated losses.
+`TurnFailoverTest.UnansweredTakeoverKeepsThePeerDegradedAndDeliversNothing` failed without that. The session of 3 s stays in the record, with its gap.

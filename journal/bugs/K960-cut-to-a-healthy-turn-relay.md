@@ -14,5 +14,17 @@ The peer's last check as the probe would be a duplicate, and could nominate a pa
 
 **Cost.** Up to 20 small packets and their answers in the first 2 s of a pause, about 3 a second with DTX, and 10 a second for 10 s to a client that has vanished.
 
-**What remains.** A cut of only the direction to the client is found at the peer's next check. The peer has `degraded` for the takeover, but its `quality` lacks the packets that never reached a relay.
-If the policy drains the standby that has taken over, it offers the client back to the unreachable relay every 4 s, with gaps of up to 1.6 s, as a model-run test found.
+## Three further cases
+
+Model-run tests of that fix found them. Each test below failed without its fix, and none of the cases was rerun on real processes.
+
+| Case | Fix | Test of `TurnAccessCutTest` | Cost |
+|---|---|---|---|
+| A cut of only the direction to the client was found at the peer's next check, up to 4 s later. | libwebrtc answers media with RTCP feedback. After 280 ms without any, the relay probes the client, and after ten unanswered probes it tells the standby. | `CutTowardsTheClientIsFound*` | About 3 probes a second for a client whose peer negotiates no transport-wide feedback, and 50 a second for 3 s of an outage of its downlink |
+| The peer's `quality` lacked the packets that never reached a relay. It also lacked gaps of 0.4 and 0.6 s at a crash of the sender's relay. | A TURN receiver's relay also counts by the RTP sequence numbers (`RtpLossMeter`). | `PeersRecordHasTheAudio*` | `quality` now includes all audio loss on the sender's link, which the status does not. |
+| If the policy drained the standby that had taken over, it offered the client back to the unreachable relay, which lost most of its audio. | A relay that has lost the client, or whose offer was ignored, takes over on request only once a probe is answered. | `DrainedStandbyKeeps*` | 10 probes a second while both faults last |
+
+Probes every 100 ms were rejected on paper for the first case: at 15% loss, four fail in a row every few minutes. `NeitherLossNorAnOutageOfTheClientsOwnDownlinkMovesIt` guards that.
+Skipping sequence numbers of the mesh would show the second case to an SDK too, but its failover would take them for an outage of the path.
+
+**What remains.** An SDK participant's `quality` lacks what its TURN peer lost before the relay (`TurnSdkPeerTest.QualityIsExpectedToLack*`).

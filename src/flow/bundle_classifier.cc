@@ -31,8 +31,7 @@ Layer BundleClassifier::select_layer(Instant now, Bytes datagram, uint32_t audio
 }
 
 bool BundleClassifier::is_audio(Instant now, Bytes datagram, bool admits_video) {
-  if (is_rtp_or_rtcp(datagram) && !is_rtcp_type(get_payload_type(datagram)))
-    return streams_.classify_packet(now, datagram);
+  if (is_rtp(datagram)) return streams_.classify_packet(now, datagram);
   const Duration max_rtcp_backlog = admits_video ? kMaxRtcpBacklog : kMaxVoiceRtcpBacklog;
   return is_stun(datagram) || audio_busy_time_ - now < (is_dtls(datagram) ? kMaxDtlsBacklog : max_rtcp_backlog);
 }

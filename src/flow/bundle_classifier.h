@@ -11,6 +11,7 @@ namespace wovenline {
 // The ranges of the first byte are those of RFC 7983.
 constexpr bool is_dtls(Bytes datagram) { return !datagram.empty() && datagram[0] >= 20 && datagram[0] <= 63; }
 constexpr bool is_rtp_or_rtcp(Bytes datagram) { return datagram.size() >= 2 && datagram[0] >> 6 == 2; }
+constexpr bool is_rtp(Bytes datagram) { return is_rtp_or_rtcp(datagram) && !is_rtcp_type(get_payload_type(datagram)); }
 
 class BundleClassifier {
  public:

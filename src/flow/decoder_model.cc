@@ -128,7 +128,8 @@ void DecoderModel::record_sender_report(Instant send_time, const PeerReport& rep
   const LayerState& shown = layers_[shown_layer_index_];
   if (shown.is_continuous && shown.next_index > counters.get_highest_index(kAllLayers[shown_layer_index_]))
     picture_time_ = std::max(picture_time_, send_time);
-  if (!has_video) stop_video(send_time);
+  // After a handover, the sender's former instance carries the video until this one has some.
+  if (!has_video || (report.is_handover && packet_count == 0)) stop_video(send_time);
 }
 
 void DecoderModel::record_key_frame_request(Instant now, Layer layer) {

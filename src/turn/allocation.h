@@ -18,10 +18,12 @@ class TurnAllocation {
   bool is_stream() const { return path.transport != Transport::kUdp; }
   // Whether this belongs to a later gathering of candidates than other, as after an ICE restart.
   bool is_newer_than(const TurnAllocation& other) const { return creation_time - other.creation_time >= 1s; }
-  // It is also of the same network and transport.
+  bool has_same_transport(const TurnAllocation& other) const {
+    return path.transport == other.path.transport && path.port_index == other.path.port_index;
+  }
+  // It is newer, and of the same network and transport.
   bool replaces_allocation(const TurnAllocation& other) const {
-    return is_newer_than(other) && path.remote.ip == other.path.remote.ip && path.transport == other.path.transport &&
-           path.port_index == other.path.port_index;
+    return is_newer_than(other) && path.remote.ip == other.path.remote.ip && has_same_transport(other);
   }
   // Installs or refreshes all or none.
   StunError add_permissions(Instant now, std::span<const SocketAddress> peers);

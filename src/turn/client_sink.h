@@ -17,9 +17,12 @@ class ClientSink final : public DatagramSink {
     return (server_.read_clock ? server_.read_clock() : poll_time) <= deadline;
   }
   void clear_deadline() { deadline_ = kNever; }
+  // Of all messages so far, each with the headers of an IP packet with UDP.
+  uint64_t get_byte_count() const { return byte_count_; }
 
   MutableBytes begin_datagram() override { return buffer_ = udp_sink_.begin_datagram(); }
   void commit_datagram(const NetworkPath& path, size_t size) override {
+    byte_count_ += size + path.remote.ip.get_header_size();
     if (path.transport == Transport::kUdp) return udp_sink_.commit_expiring_datagram(path, size, deadline_);
     stream_messages_.append_record(&path, encode_time_prefix(deadline_), buffer_.first(size));
   }
@@ -30,6 +33,7 @@ class ClientSink final : public DatagramSink {
   HandoffBatch& stream_messages_;
   MutableBytes buffer_;
   Instant deadline_ = kNever;
+  uint64_t byte_count_ = 0;
 };
 
 }  // namespace wovenline

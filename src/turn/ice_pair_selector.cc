@@ -14,6 +14,8 @@ constexpr Duration kReturnDelay = 500ms;
 // The client checks other pairs once its own has been silent for 2.5 s, and both agents stop sending after 5 s without
 // a response. The answer to a restart may take longer than that.
 constexpr Duration kRestartTimeout = 4s;
+// A client has checked the offered pair of each network by then.
+constexpr Duration kCostLimitDuration = 500ms;
 // The old pair has had a response by then.
 constexpr Duration kRestartRetryDelay = 2s;
 
@@ -68,13 +70,49 @@ void IcePairSelector::update_lowest_peer(AllocationState& state, const IcePair& 
   }
 }
 
+void IcePairSelector::record_fragment(Instant now, const std::string& username) {
+  const std::string_view fragment = get_receiver_fragment(username);
+  if (fragment == fragment_ || has_fragment(fragment)) return;
+  fragment_ = fragment;
+  former_fragment_time_ = std::exchange(fragment_time_, now);
+}
+
+bool IcePairSelector::has_fragment(std::string_view fragment) const {
+  return std::ranges::any_of(generations_, [&](const Generation& generation) {
+    return get_receiver_fragment(generation.username) == fragment;
+  });
+}
+
+bool IcePairSelector::is_unknown_restart(const std::string& username) const {
+  return has_ice() && !has_fragment(get_receiver_fragment(username));
+}
+
+bool IcePairSelector::is_offer_accepted() const {
+  return std::ranges::any_of(generations_, [&](const Generation& generation) {
+    return generation.is_peer_moved && generation.has_response && generation.pair == data_pair_ && !offered_port_;
+  });
+}
+
+// A NAT may give each socket another IP address. Only a new fragment tells such a restart from a further network.
+bool IcePairSelector::replaces_allocation(const TurnAllocation& allocation, const TurnAllocation& other) const {
+  if (allocation.replaces_allocation(other)) return true;
+  const std::string& username = get_state(other).username;
+  const bool has_old_fragment =
+      username.empty() ? other.creation_time <= former_fragment_time_ : get_receiver_fragment(username) != fragment_;
+  return has_old_fragment && allocation.is_newer_than(other) && allocation.has_same_transport(other) &&
+         std::ranges::none_of(allocations_, [&](const auto& entry) {
+           const TurnAllocation* successor = entry.second.permitted_pair.allocation;
+           return successor != nullptr && successor->replaces_allocation(other);
+         });
+}
+
 // libwebrtc compares priorities before generations, so it may never check the new pairs while the old one receives. The
 // other relay may have only the new allocations. The client takes media on any pair for which it has a permission.
 bool IcePairSelector::begin_restart(Instant now, AllocationState& state) {
   const TurnAllocation* allocation = state.permitted_pair.allocation;
   const auto is_replaced = [&](const Generation& generation) {
     return generation.has_response && !generation.is_retired &&
-           allocation->replaces_allocation(*generation.pair.allocation);
+           replaces_allocation(*allocation, *generation.pair.allocation);
   };
   if (!is_steered_ || allocation == nullptr || data_pair_.allocation == nullptr ||
       data_pair_.allocation->is_newer_than(*allocation) || std::ranges::none_of(generations_, is_replaced))
@@ -127,7 +165,9 @@ bool IcePairSelector::record_check(Instant now, const IcePair& pair, const StunM
   const uint16_t cost = check.network_cost.value_or(0);
   const std::string& username = allocations_[pair.allocation->relayed_address.port].username =
       swap_fragments(check.username.value_or(""));
-  if (!admit_check(pair, username)) return false;
+  // A peer that fails over too would take the higher cost for that of its offered pair, and prune it.
+  if (!admit_check(pair, username) || (now < cost_limit_end_time_ && cost > max_network_cost_)) return false;
+  record_fragment(now, username);
   if (transactions_.size() == kMaxIceTransactionCount) transactions_.pop_front();
   transactions_.push_back({check.transaction_id, pair});
   if (Generation* generation = find_generation(username)) {
@@ -214,11 +254,9 @@ IcePair IcePairSelector::select_check_pair(Instant now, const std::string& usern
     has_tested_return_ = !has_tested_return_;
     return has_tested_return_ ? get_state(*generation->pair.allocation).get_lowest_pair() : generation->pair;
   }
-  const auto has_fragment = [&](const Generation& generation) {
-    return get_receiver_fragment(generation.username) == get_receiver_fragment(username);
-  };
-  if (std::ranges::any_of(generations_, has_fragment)) return {};
+  if (has_fragment(get_receiver_fragment(username))) return {};
   // The peer has the fragment of a restart, which the client has not used yet.
+  record_fragment(now, username);
   for (auto& [relayed_port, state] : allocations_)
     state.has_restarted_for_check = state.has_restarted_for_check || begin_restart(now, state);
   return restart_deadline_ != kNever ? data_pair_ : IcePair{};
@@ -242,9 +280,10 @@ IcePair IcePairSelector::select_response_pair(const TransactionId& id) {
   return {};
 }
 
-void IcePairSelector::adopt_generation(const StunMessage& peer_check) {
+void IcePairSelector::adopt_generation(Instant now, const StunMessage& peer_check) {
   const std::string username = peer_check.username.value_or("");
   if (find_generation(username) != nullptr) return;
+  record_fragment(now, username);
   const std::vector<IcePair> pairs = list_standby_pairs();
   if (pairs.empty()) return;
   is_steered_ = true;
@@ -273,16 +312,26 @@ std::vector<IcePair> IcePairSelector::list_standby_pairs() const {
   std::vector<IcePair> newest_pairs;
   std::ranges::copy_if(pairs, std::back_inserter(newest_pairs), [&](const IcePair& pair) {
     return std::ranges::none_of(
-        pairs, [&](const IcePair& other) { return other.allocation->replaces_allocation(*pair.allocation); });
+        pairs, [&](const IcePair& other) { return replaces_allocation(*other.allocation, *pair.allocation); });
   });
   return remove_needless_streams(std::move(newest_pairs));
 }
 
-void IcePairSelector::move_peer(const StunMessage& peer_check, uint16_t port) {
+std::optional<uint16_t> IcePairSelector::get_network_cost() const {
+  for (const Generation& generation : generations_) {
+    if (generation.pair.allocation == data_pair_.allocation) return generation.network_cost;
+  }
+  return std::nullopt;
+}
+
+void IcePairSelector::move_peer(Instant now, const StunMessage& peer_check, uint16_t port,
+                                std::optional<uint16_t> network_cost) {
   cancel_restart();
   Generation* generation = find_generation(peer_check.username.value_or(""));
   if (generation == nullptr || !is_steered_) return;
   offered_port_ = port;
+  cost_limit_end_time_ = now + kCostLimitDuration;
+  max_network_cost_ = network_cost.value_or(UINT16_MAX);
   has_tested_return_ = false;
   generation->is_peer_moved = true;
   generation->pair.peer.port = port;

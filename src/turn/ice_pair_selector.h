@@ -42,13 +42,18 @@ class IcePairSelector {
   // For any other payload.
   const IcePair& get_data_pair() const { return data_pair_; }
   // The other relay steers the client, which may never have checked a pair of this one.
-  void adopt_generation(const StunMessage& peer_check);
+  void adopt_generation(Instant now, const StunMessage& peer_check);
   // Makes the peer appear at port, which a steered client takes for a new candidate and checks at once.
-  void move_peer(const StunMessage& peer_check, uint16_t port);
+  // network_cost is the result of get_network_cost at the relay that has served it.
+  void move_peer(Instant now, const StunMessage& peer_check, uint16_t port, std::optional<uint16_t> network_cost);
+  // That of the client's network which is in use.
+  std::optional<uint16_t> get_network_cost() const;
   // The client has checked no pair with that port yet.
   bool has_open_offer() const { return offered_port_.has_value(); }
   // A pair for each network of the client, with that port during an offer.
   std::vector<IcePair> list_offered_pairs() const;
+  // The client has had a response on the offered pair, and has not returned from it.
+  bool is_offer_accepted() const;
   // The pairs that a takeover needs, which the client deletes unless it receives on them.
   std::vector<IcePair> list_standby_pairs() const;
 
@@ -56,6 +61,8 @@ class IcePairSelector {
   bool is_newest_generation(const std::string& username) const {
     return has_ice() && generations_.back().username == username;
   }
+  // Whether the peer's check with username is for an ICE restart of which this relay has seen no check of the client.
+  bool is_unknown_restart(const std::string& username) const;
   bool is_steered() const { return is_steered_; }
 
  private:
@@ -99,6 +106,11 @@ class IcePairSelector {
     return allocations_.at(allocation.relayed_address.port);
   }
   void update_lowest_peer(AllocationState& state, const IcePair& pair, CandidateRank rank, bool is_new);
+  // username is that of a check, as the peer sends it.
+  void record_fragment(Instant now, const std::string& username);
+  // Whether a generation has this fragment of the client.
+  bool has_fragment(std::string_view fragment) const;
+  bool replaces_allocation(const TurnAllocation& allocation, const TurnAllocation& other) const;
   // Does nothing, and returns false, unless the allocation of state replaces one that is in use.
   bool begin_restart(Instant now, AllocationState& state);
   void complete_restart(const Generation& generation);
@@ -118,6 +130,9 @@ class IcePairSelector {
   // responses on one pair alone, with a remote candidate of low priority, which any pair of the standby then exceeds.
   bool is_steered_ = false;
   std::optional<uint16_t> offered_port_;
+  // Until that time, the offer is only for networks of at most that cost.
+  Instant cost_limit_end_time_ = kDistantPast;
+  uint16_t max_network_cost_ = UINT16_MAX;
   // The pair of a takeover has the highest priority. From this time on, every second check of the peer tests the pair
   // with the lowest, to which the client must return before it can follow another takeover.
   Instant return_time_ = kNever;
@@ -126,6 +141,10 @@ class IcePairSelector {
   Instant restart_deadline_ = kNever;
   IcePair retired_pair_;
   Instant restart_retry_time_ = kDistantPast;
+  // The client's newest username fragment, when it was first seen, and when its predecessor was.
+  std::string fragment_;
+  Instant fragment_time_ = kDistantPast;
+  Instant former_fragment_time_ = kDistantPast;
   // Both have the newest last.
   std::vector<Generation> generations_;
   std::deque<Transaction> transactions_;

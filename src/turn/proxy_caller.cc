@@ -108,25 +108,31 @@ Instant ProxyCaller::get_reception_end_time() const {
 void ProxyCaller::detach_moved_caller(Instant successor_time, Instant contact_time) {
   const Instant now = context_.now = worker_.now;
   if (presence_.is_primary) {
-    const Instant reception_end_time = get_reception_end_time();
+    const Instant reception_end_time = std::min(get_reception_end_time(), doubt_reception_end_time_);
     receiver_.get_monitor().set_call_ended(reception_end_time, true);
     update_heartbeat();
     ReceptionCounts& counts = context_.heartbeat.quality;
-    if (presence_.has_successor) discard_later_losses(succeeded_counts_, counts);
-    if (const Duration outage = successor_time - reception_end_time;
-        outage > 0us && !worker_.should_move_callers() && peer_.was_peer_sending_audio()) {
+    if (presence_.has_successor || doubt_reception_end_time_ != kNever) discard_later_losses(succeeded_counts_, counts);
+    if (successor_gap_.missed_count > 0) {
+      counts.expected_packets[0] += successor_gap_.missed_count;
+      counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, successor_gap_.duration / 1ms);
+    } else if (const Duration outage = successor_time - reception_end_time;
+               outage > 0us && !worker_.should_move_callers() && peer_.was_peer_sending_audio()) {
       counts.expected_packets[0] += outage / kAssumedAudioInterval;
       counts.estimated_packets[0] += outage / kAssumedAudioInterval;
       counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, outage / 1ms);
     }
-    if (contact_time < successor_time) {
+    // A client that has not answered a takeover has got nothing from this instance.
+    const Duration unreachable_duration = presence_.is_unconfirmed        ? now - context_.start_time
+                                          : contact_time < successor_time ? successor_time - contact_time
+                                                                          : 0us;
+    if (unreachable_duration > 0us) {
       for (size_t index = 0; index < kLayerCount; ++index) {
         counts.on_time_packets[index] -= std::min(unconfirmed_counts_[index], counts.on_time_packets[index]);
         counts.estimated_packets[index] += unconfirmed_counts_[index];
       }
       if (unconfirmed_counts_[0] > 0)
-        counts.longest_audio_gap_ms =
-            std::max<uint32_t>(counts.longest_audio_gap_ms, (successor_time - contact_time) / 1ms);
+        counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, unreachable_duration / 1ms);
     }
     const Instant end_time =
         successor_time > context_.start_time ? std::clamp(successor_time, heartbeat_time_, now) : now;
@@ -150,9 +156,11 @@ void ProxyCaller::prefetch_send_state() const {
   cipher_.prefetch_key();
 }
 
-bool ProxyCaller::has_lost_peer() const {
-  return peer_.get_silence_duration() > kSessionTimeout && get_session().is_degraded();
-}
+bool ProxyCaller::is_degraded() const { return get_session().is_degraded(); }
+
+void ProxyCaller::repeat_status() { get_session().forget_reported_status(); }
+
+bool ProxyCaller::has_lost_peer() const { return peer_.get_silence_duration() > kSessionTimeout && is_degraded(); }
 
 void ProxyCaller::set_presence(const Presence& presence) {
   context_.now = worker_.now;
@@ -161,8 +169,13 @@ void ProxyCaller::set_presence(const Presence& presence) {
   if (presence.is_primary != previous.is_primary || presence.is_unconfirmed != previous.is_unconfirmed ||
       presence.is_client_silent != previous.is_client_silent || context_.heartbeat.sequence == 0)
     send_heartbeat();
-  if (presence.has_successor && !previous.has_successor) {
+  if (!presence.is_in_doubt && !presence.has_successor) doubt_reception_end_time_ = kNever;
+  const bool starts_doubt = presence.is_in_doubt && !previous.is_in_doubt && !presence.has_successor &&
+                            !presence.is_unconfirmed && peer_.get_primary_relay() == context_.relays.front();
+  if (starts_doubt) doubt_reception_end_time_ = get_reception_end_time();
+  if (starts_doubt || (presence.has_successor && !previous.has_successor && doubt_reception_end_time_ == kNever)) {
     succeeded_counts_ = receiver_.get_monitor().get_counts(get_reception_end_time());
+    rtp_losses_.raise_counts(succeeded_counts_);
   }
   // It precedes the first payload, so that the peer's answer comes to this relay.
   if (presence.sends_reports && !previous.sends_reports) send_report();
@@ -198,15 +211,34 @@ bool ProxyCaller::send_compressed_packet(Packet& packet, const MessageOptions& /
 Bytes ProxyCaller::pop_payload(ClientSink& sink) {
   context_.now = worker_.now;
   while (const std::optional<ReceivedPacket> packet = receiver_.pop_packet()) {
-    if (sink.set_deadline(context_.now, packet->latest_handoff_time - kTurnAccessAllowance)) {
+    const bool is_rtp_audio = packet->layer == Layer::kAudio && is_rtp(packet->payload);
+    if (sink.set_deadline(context_.now, packet->latest_handoff_time - get_access_allowance(packet->payload))) {
+      if (is_rtp_audio) rtp_losses_.record_delivery(context_.now, packet->payload);
       ++unconfirmed_counts_[to_index(packet->layer)];
       layers_by_type_[get_type_index(packet->payload)] = packet->layer;
       return packet->payload;
     }
+    if (is_rtp_audio) rtp_losses_.record_discard(context_.now);
     receiver_.discard_popped_packet();
   }
   sink.clear_deadline();
   return {};
+}
+
+// The checks that measure the link, and the handshake, must also cross one that is too slow for media.
+Duration ProxyCaller::get_access_allowance(Bytes payload) const {
+  return is_rtp_or_rtcp(payload) ? access_delay_ : kTurnAccessAllowance;
+}
+
+Instant ProxyCaller::estimate_send_time(Instant arrival_time, Stream stream, Bytes payload) {
+  if (std::exchange(recipient_id_, peer_.get_running_instance()) != peer_.get_running_instance())
+    recipient_time_ = context_.now;
+  // An instance of the peer that has started at the same time would refuse an earlier stamp.
+  if (stream == Stream::kReport && first_report_time_ == context_.now) return arrival_time;
+  // The peer compares the times of reports with those of audio.
+  const Duration allowance = stream == Stream::kReport ? access_delay_ : get_access_allowance(payload);
+  // A new instance of the peer refuses stamps from before its start, and a handover must lose no packet.
+  return std::max(arrival_time - allowance, std::min(arrival_time, recipient_time_) - kTurnAccessAllowance);
 }
 
 void ProxyCaller::revoke_delivery(Bytes payload_start) {
@@ -236,8 +268,7 @@ void ProxyCaller::send_payload(Instant arrival_time, Bytes payload) {
 
 // RTCP and DTLS that overflow the audio layer are no video.
 bool ProxyCaller::is_video_declined(Bytes payload) const {
-  return (peer_.get_report().declined_layer_mask >> to_index(Layer::kVideo0) & 1) != 0 && is_rtp_or_rtcp(payload) &&
-         !is_rtcp_type(get_payload_type(payload));
+  return (peer_.get_report().declined_layer_mask >> to_index(Layer::kVideo0) & 1) != 0 && is_rtp(payload);
 }
 
 // The peer counts the packets as missed.
@@ -261,7 +292,7 @@ void ProxyCaller::seal_and_send_to(const AttachmentList& peer_relays, Instant ar
   if (is_video(stream)) header.rank = shaper_.record_sent_packet(context_.now, payload.size());
   // The sender's clock is the relay's own, so their offset is exact.
   header.translation.emplace().add_link(origin.time_since_epoch(), 0us, 0us);
-  const Duration sender_time = stamp_packet(origin, arrival_time - kTurnAccessAllowance, header);
+  const Duration sender_time = stamp_packet(origin, estimate_send_time(arrival_time, stream, payload), header);
   SealedBodyBuffer buffer;
   packet.body = seal_packet(cipher_, header, sender_time, payload, buffer,
                             peer_.select_recipient(stream, peer_.get_primary_relay()));
@@ -272,7 +303,7 @@ void ProxyCaller::seal_and_send_to(const AttachmentList& peer_relays, Instant ar
 
 void ProxyCaller::update_shaper() {
   const PeerReport& report = peer_.get_report();
-  const Duration slack = kDeliveryDeadline - kTurnAccessAllowance - notice_.route_delay - report.access_round_trip_time;
+  const Duration slack = kDeliveryDeadline - access_delay_ - notice_.route_delay - report.access_round_trip_time;
   shaper_.set_limits(sum_video_rates(get_session().get_grant().rates_kbit_s), get_session().get_priority_limit(),
                      decode_rate_limit(report.downlink_video_limit),
                      std::max(slack - kTrunkQueueAllowance, kMinShaperDelay));
@@ -299,20 +330,33 @@ void ProxyCaller::update_status() {
     if (is_report_due()) send_report();
     return;
   }
-  if (presence_.has_client && now - listing_time_ >= kTurnCallerListInterval) list_caller();
   exchange_locations();
-  const AccessView access{.notice = presence_.is_client_silent ? nullptr : &notice_,
-                          .uplink_cost = kTurnAccessAllowance};
+  const AccessView access{.notice = presence_.is_client_silent ? nullptr : &notice_, .uplink_cost = access_delay_};
   status_.update_status(now, access, peer_.get_report().closed ? std::optional(StatusReason::kCallEnded) : std::nullopt,
                         kNever);
   if (is_report_due()) send_report();
-  if (now - heartbeat_time_ >= kHeartbeatInterval || status_.get_reason() != context_.heartbeat.reason)
+  const bool awaits_verdict = awaits_peer_verdict();
+  if (now - heartbeat_time_ >= kHeartbeatInterval || status_.get_reason() != context_.heartbeat.reason ||
+      awaits_verdict != is_status_pending_)
     send_heartbeat();
+  // The listing has a status too, which ends that of the former relay's failure.
+  if (presence_.has_client && now - listing_time_ >= kTurnCallerListInterval && !awaits_verdict) list_caller();
+}
+
+bool ProxyCaller::is_in_first_contact() const { return context_.now - kFirstContactTime < first_report_time_; }
+
+// Only the peer knows whether the client's former instance ended in an outage.
+bool ProxyCaller::awaits_peer_verdict() const {
+  const PeerReport& report = peer_.get_report();
+  const bool is_heard = peer_.is_report_fresh() && !report.peer_silent && report.reception == Reception::kGood;
+  return presence_.sends_reports && is_in_first_contact() && !is_heard && status_.get_reason() == StatusReason::kNone;
 }
 
 bool ProxyCaller::is_status_frozen() const {
-  const bool hears_peer = peer_.has_received_from_peer() && peer_.get_newest_packet_age() <= kDeliveryDeadline;
-  return presence_.has_successor || (presence_.is_in_doubt && !hears_peer);
+  // A peer at this relay has had the same stall, and the reports of its successor have waited through it.
+  const bool hears_peer = peer_.has_received_from_peer() && peer_.get_newest_packet_age() <= kDeliveryDeadline &&
+                          doubt_reception_end_time_ == kNever;
+  return presence_.has_successor || presence_.is_client_unreachable || (presence_.is_in_doubt && !hears_peer);
 }
 
 // The rendezvous relays know of a hang-up or a move of the peer that no report has told.
@@ -339,13 +383,14 @@ void ProxyCaller::list_caller() {
   ActiveCall call = make_active_call(get_session().get_grant());
   call.turn_instance_id = context_.instance.id;
   call.participant = context_.ticket.participant;
-  call.reason = get_session().is_degraded() ? get_session().get_details().reason : StatusReason::kNone;
+  call.reason = is_degraded() ? get_session().get_details().reason : StatusReason::kNone;
   worker_.shared.board.add_new_call(call);
 }
 
 // A new instance of the peer must learn of a handover before it takes this one for a restart, or returns to the former.
+// After a failover of both, its first checks would go to the failed relay.
 bool ProxyCaller::owes_handover_report() const {
-  return succession_ == Succession::kHandover && presence_.sends_reports &&
+  return succession_ != Succession::kNone && presence_.sends_reports &&
          informed_peer_id_ != peer_.get_running_instance();
 }
 
@@ -378,6 +423,7 @@ void ProxyCaller::send_report() {
 
 void ProxyCaller::send_report_to(const AttachmentList& peer_relays) {
   PeerReport report = start_peer_report(context_, peer_, receiver_, status_);
+  if (presence_.is_unconfirmed && !is_in_first_contact()) report.reception = Reception::kUnreachable;
   report.relays = context_.relays;
   report.is_handover = succession_ == Succession::kHandover;
   report.egresses = {peer_.get_primary_relay()};
@@ -393,6 +439,7 @@ void ProxyCaller::send_report_to(const AttachmentList& peer_relays) {
 
 void ProxyCaller::update_heartbeat() {
   update_heartbeat_reception(context_, peer_, receiver_, status_);
+  rtp_losses_.raise_counts(context_.heartbeat.quality);
   for (size_t index = 0; index < kLayerCount; ++index) {
     uint32_t& on_time_count = context_.heartbeat.quality.on_time_packets[index];
     on_time_count -= std::min(revoked_counts_[index], on_time_count);
@@ -410,13 +457,17 @@ void ProxyCaller::send_heartbeat() {
 
 void ProxyCaller::submit_heartbeat(bool is_primary, Instant time) {
   ++context_.heartbeat.sequence;
+  is_status_pending_ = awaits_peer_verdict();
   CallerHeartbeat heartbeat = context_.heartbeat;
   heartbeat.primary = is_primary;
   heartbeat.role = is_primary ? PathRole::kActive : PathRole::kStandby;
   heartbeat.uptime_ms = std::min<int64_t>((time - context_.start_time) / 1ms, UINT32_MAX);
-  // The peer cannot hear a client that is still ringing.
-  if (heartbeat.reason == StatusReason::kSendLoss && context_.now - kFirstContactTime < first_report_time_)
-    heartbeat.reason = StatusReason::kNone;
+  // The peer cannot hear a client that is still ringing. If both move, its new instance is heard before its report.
+  const bool is_handover = succession_ == Succession::kHandover;
+  const bool is_excused = heartbeat.reason == StatusReason::kSendLoss
+                              ? is_handover || !heartbeat.has_other_instance
+                              : is_handover && heartbeat.reason == StatusReason::kReceiveLoss;
+  if (is_excused && is_in_first_contact()) heartbeat.reason = StatusReason::kNone;
   if (presence_.is_client_silent && heartbeat.reason == StatusReason::kNone) heartbeat.reason = StatusReason::kNoRelay;
   get_session().handle_message(*this, heartbeat);
 }

@@ -7,6 +7,7 @@
 #include "flow/bundle_classifier.h"
 #include "relay/callers/caller_link.h"
 #include "turn/client_sink.h"
+#include "turn/rtp_loss_meter.h"
 #include "turn/video_shaper.h"
 #include "wire/turn_credential.h"
 
@@ -15,6 +16,7 @@ namespace wovenline {
 struct Worker;
 
 // The part of the deadline that is set aside for the link between a TURN client and its relay, in each direction.
+// RTP and RTCP get more on a link that is measured to be slower.
 inline constexpr Duration kTurnAccessAllowance = 20ms;
 
 class ProxyCaller final : public CallerLink {
@@ -42,6 +44,8 @@ class ProxyCaller final : public CallerLink {
     bool has_client = false;
     // The other relay may be the one that serves the client, so the peer's silence here proves no outage.
     bool is_in_doubt = false;
+    // The other relay is about to take over if it reaches the client.
+    bool is_client_unreachable = false;
     // The client has not answered this instance's takeover.
     bool is_unconfirmed = false;
     // The other relay serves it, with a newer instance, which reports the status.
@@ -62,6 +66,16 @@ class ProxyCaller final : public CallerLink {
   void detach_moved_caller(Instant successor_time, Instant contact_time);
   // The client is reachable, so the payloads up to now count as delivered.
   void confirm_deliveries() { unconfirmed_counts_ = {}; }
+  std::optional<RtpDelivery> get_first_audio() const { return rtp_losses_.get_first_delivery(context_.start_time); }
+  // delivery is the result of that function at the instance that has started at successor_time.
+  void record_successor_audio(const RtpDelivery& delivery, Instant successor_time) {
+    successor_gap_ = rtp_losses_.measure_gap(delivery, successor_time);
+  }
+  bool is_degraded() const;
+  // The control nodes get the status again, with the next heartbeat.
+  void repeat_status();
+  // delay is that of the client's link in each direction.
+  void set_access_delay(Duration delay) { access_delay_ = std::max(delay, kTurnAccessAllowance); }
   void set_relays(const TurnTerms& terms);
   const AttachmentList& get_peer_relays() const { return peer_.get_relays(); }
   // The other relay's instance knows the peer at these relays. If both participants move at once, each new instance
@@ -75,6 +89,7 @@ class ProxyCaller final : public CallerLink {
   bool can_open_packet(const Packet& packet) { return receiver_.can_open_packet(packet); }
   // The next payload of the peer that is provably within its deadline, or an empty one. It sets sink's deadline.
   Bytes pop_payload(ClientSink& sink);
+  void record_sent_bytes(uint64_t byte_count) { local_sent_bytes_ += byte_count; }
   // A result of pop_payload that begins with payload_start has not left the relay after all.
   void revoke_delivery(Bytes payload_start);
   // Returns the next timeout.
@@ -92,12 +107,15 @@ class ProxyCaller final : public CallerLink {
   void send_message(const DownlinkMessage& message) override;
   bool send_compressed_packet(Packet& packet, const MessageOptions& options) override;
   bool intercept_packet(const Packet& packet) override { return listener_->intercept_packet(packet); }
+  bool is_recipient(const Packet& packet) override { return presence_.sends_reports && can_open_packet(packet); }
   void handle_close() override;
 
   void seal_and_send(Instant arrival_time, Stream stream, Bytes payload) {
     seal_and_send_to(peer_.get_relays(), arrival_time, stream, payload);
   }
   void seal_and_send_to(const AttachmentList& peer_relays, Instant arrival_time, Stream stream, Bytes payload);
+  Duration get_access_allowance(Bytes payload) const;
+  Instant estimate_send_time(Instant arrival_time, Stream stream, Bytes payload);
   bool is_video_declined(Bytes payload) const;
   void skip_video(size_t packet_count);
   void update_status();
@@ -111,6 +129,8 @@ class ProxyCaller final : public CallerLink {
   void update_heartbeat();
   void send_heartbeat();
   void submit_heartbeat(bool is_primary, Instant time);
+  bool is_in_first_contact() const;
+  bool awaits_peer_verdict() const;
   void list_caller();
   void exchange_locations();
   void handle_location(const CallerLocation& location);
@@ -123,6 +143,10 @@ class ProxyCaller final : public CallerLink {
   BundleClassifier classifier_;
   VideoShaper shaper_;
   Presence presence_;
+  Duration access_delay_ = kTurnAccessAllowance;
+  // The peer's instance as of the last packet, and when it was first addressed.
+  InstanceId recipient_id_ = 0;
+  Instant recipient_time_ = kDistantPast;
   Instant audio_time_ = kDistantPast;
   Instant status_time_ = kDistantPast;
   Instant first_report_time_ = kNever;
@@ -134,11 +158,16 @@ class ProxyCaller final : public CallerLink {
   Instant listing_time_ = kDistantPast;
   Succession succession_ = Succession::kNone;
   RelayNotice notice_;
-  // As of when Presence::has_successor became true.
+  // As of when the other relay may have begun to serve the client.
   ReceptionCounts succeeded_counts_;
+  // Of the peer's last packet before Presence::is_in_doubt, if the peer was at this relay too. Otherwise kNever.
+  Instant doubt_reception_end_time_ = kNever;
   // Of the last popped payload of each RTP payload type, and of the last of any other protocol.
   std::array<Layer, 129> layers_by_type_{};
   std::array<uint32_t, kLayerCount> revoked_counts_{};
+  RtpLossMeter rtp_losses_;
+  // Between this instance's last audio and its successor's first.
+  RtpLossMeter::Gap successor_gap_;
   // A TURN client takes no messages.
   MessageChannel messages_{/*accepts_messages=*/false};
   PeerTracker peer_{context_};

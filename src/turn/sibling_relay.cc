@@ -46,6 +46,9 @@ void SiblingRelay::set_terms(const TurnTerms& terms) {
 void SiblingRelay::send_notice(ServingNotice notice) {
   send_notice_to(id_, notice);
   if (worker_.now - replacement_time_ >= kFormerSiblingLifetime) return;
+  // Otherwise both standbys would take over.
+  if (notice.kind == ServingNotice::Kind::kServing && worker_.now - replacement_time_ >= kMaxMoveDuration)
+    notice.former_relay = former_id_;
   if (former_id_ != id_ && former_id_ != predecessor_id_) send_notice_to(former_id_, notice);
   notice.former_relay = predecessor_id_;
   send_notice_to(predecessor_id_, notice);
@@ -59,14 +62,24 @@ void SiblingRelay::send_notice_to(RelayId relay, const ServingNotice& notice) {
   forward_packet_to(relay, packet);
 }
 
-std::optional<ServingNotice> SiblingRelay::receive_notice(const Packet& packet, Instant serving_time) {
+std::optional<ServingNotice> SiblingRelay::receive_notice(const Packet& packet, Instant serving_time,
+                                                          bool is_client_silent) {
   std::optional<ServingNotice> notice = decode_message<ServingNotice>(packet.body);
   if (!notice) return std::nullopt;
   const Instant start_time = notice->uptime_ms ? worker_.now - *notice->uptime_ms * 1ms : kDistantPast;
   if (const RelayId sender = packet.header.route.front(); sender != id_) {
-    if (notice->former_relay != worker_.shared.config.self.id || start_time <= serving_time) return std::nullopt;
+    if (sender == predecessor_id_ && notice->requests_takeover && has_predecessor()) return notice;
+    const bool replaces_self = notice->former_relay == worker_.shared.config.self.id;
+    if (replaces_self && notice->kind == ServingNotice::Kind::kJoining) {
+      has_asked_successor_ = has_asked_successor() && successor_id_ == sender;
+      successor_id_ = sender;
+      successor_time_ = worker_.now;
+    }
+    // A later credential may list this relay as the standby of another, and the client need not allocate here again.
+    if ((!replaces_self && !is_client_silent) || start_time <= serving_time) return std::nullopt;
     // The old standby is replaced too.
     send_notice_to(id_, {.former_relay = id_});
+    successor_time_ = kDistantPast;
     id_ = sender;
     replacement_time_ = kDistantPast;
   }
@@ -75,6 +88,17 @@ std::optional<ServingNotice> SiblingRelay::receive_notice(const Packet& packet, 
   incarnation_ = find_incarnation();
   is_stopping_ = notice->is_stopping;
   return notice;
+}
+
+void SiblingRelay::forward_packet(const Packet& packet) {
+  forward_packet_to(has_asked_successor() && !is_serving() ? successor_id_ : id_, packet);
+}
+
+bool SiblingRelay::has_waiting_successor() const { return worker_.now - successor_time_ < kFormerSiblingLifetime; }
+
+void SiblingRelay::send_notice_to_successor(const ServingNotice& notice) {
+  has_asked_successor_ = true;
+  send_notice_to(successor_id_, notice);
 }
 
 void SiblingRelay::forward_packet_to(RelayId relay, Packet packet) {

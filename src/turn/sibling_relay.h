@@ -1,6 +1,7 @@
 // The other of a TURN participant's two relays. At most one of them serves the client, and tells the other so.
 #pragma once
 
+#include "turn/rtp_loss_meter.h"
 #include "wire/packet.h"
 #include "wire/turn_credential.h"
 
@@ -13,6 +14,7 @@ struct ServingNotice {
   enum class Kind : uint8_t {
     kServing,
     // The sender is the primary and has a new session, as after its restart. A sibling that serves says so at once.
+    // With former_relay, the client has begun an ICE restart there.
     kJoining,
     // The client has used no allocation of the sender, and has released them, or the sender stops. A sibling that has
     // one serves it.
@@ -33,13 +35,21 @@ struct ServingNotice {
   AttachmentList peer_relays;
   // The client does not answer the sender. A sibling that it answers takes over.
   bool is_client_unreachable = false;
-  // TurnTerms::former_relay of the sender. That relay takes the sender for its sibling.
+  // TurnTerms::former_relay of the sender, or a standby that a later credential has replaced. That relay takes the
+  // sender for its sibling.
   RelayId former_relay = kNoRelay;
+  // The sender has left the client while it reported a degradation.
+  bool requests_status = false;
+  // The first RTP audio that the sender's instance has delivered.
+  std::optional<RtpDelivery> first_audio;
+  // See IcePairSelector::get_network_cost.
+  std::optional<uint16_t> network_cost;
 
   auto tie_fields() {
     return std::tuple(field<1>(peer_check), field<2>(requests_takeover), field<3>(is_steered), field<4>(is_stopping),
                       field<5>(kind), field<6>(uptime_ms), field<7>(peer_relays), field<8>(is_client_unreachable),
-                      field<9>(former_relay));
+                      field<9>(former_relay), field<10>(requests_status), field<11>(first_audio),
+                      field<12>(network_cost));
   }
 };
 
@@ -54,10 +64,21 @@ class SiblingRelay {
   void send_notice(ServingNotice notice);
   // A notice travels like a report to the participant, from the epoch 0 that no instance has.
   static bool is_notice(const PacketHeader& header) { return header.epoch == 0; }
-  // serving_time is when this relay began to serve the client, or kNever.
-  std::optional<ServingNotice> receive_notice(const Packet& packet, Instant serving_time);
+  // serving_time is when this relay began to serve the client, or kNever. With is_client_silent, any relay with a newer
+  // instance becomes the sibling.
+  std::optional<ServingNotice> receive_notice(const Packet& packet, Instant serving_time, bool is_client_silent);
   // Drops a packet that has crossed the sibling, or cannot reach it.
-  void forward_packet(const Packet& packet) { forward_packet_to(id_, packet); }
+  void forward_packet(const Packet& packet);
+  // These two are for a relay that has a predecessor.
+  void announce_succession() {
+    send_notice_to(predecessor_id_, {.kind = ServingNotice::Kind::kJoining, .former_relay = predecessor_id_});
+  }
+  void forward_to_predecessor(const Packet& packet) { forward_packet_to(predecessor_id_, packet); }
+  // The client has allocated at a relay whose credential replaces this one's, and has not used it yet.
+  bool has_waiting_successor() const;
+  // That relay then takes the place of the sibling in forward_packet.
+  void send_notice_to_successor(const ServingNotice& notice);
+  bool has_asked_successor() const { return has_asked_successor_ && has_waiting_successor(); }
 
   bool is_serving() const;
   // Whether the client is being served by a relay of an earlier credential, which its ICE restart will leave.
@@ -94,6 +115,10 @@ class SiblingRelay {
   // So does TurnTerms::former_relay.
   RelayId predecessor_id_ = kNoRelay;
   Instant replacement_time_ = kDistantPast;
+  // See has_waiting_successor.
+  RelayId successor_id_ = kNoRelay;
+  Instant successor_time_ = kDistantPast;
+  bool has_asked_successor_ = false;
   AttachmentList peer_relays_;
   bool peer_uses_turn_ = false;
   // When may_have_taken_over last checked the sibling, and last found it reachable.

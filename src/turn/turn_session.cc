@@ -35,6 +35,8 @@ constexpr Duration kRevocationTime = 30ms;
 // Several times the usual size. A notice with a larger check might not fit a message of the trunk.
 constexpr size_t kMaxCheckSize = 1024;
 constexpr uint8_t kDtlsHandshakeType = 22;
+// RTPFB of RFC 4585.
+constexpr uint8_t kTransportFeedbackType = 205;
 
 std::string get_username(Bytes check) { return decode_stun(check).value_or(StunMessage{}).username.value_or(""); }
 
@@ -105,6 +107,7 @@ void TurnSession::record_permission(const TurnAllocation& allocation, SocketAddr
   // The port of a permission may be arbitrary. That of the peer's first allocation is the best guess.
   if (!is_peer_address(peer)) peer.port = addresses_.get_allocation_port(false, 0, 0);
   pairs_.record_permission(worker_.now, {&allocation, peer}, addresses_.get_rank(grant_.grant.participant ^ 1, peer));
+  if (state_ == State::kStandby && relay_index_ == 0 && sibling_.has_predecessor()) sibling_.announce_succession();
 }
 
 void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddress& peer, Bytes payload,
@@ -115,15 +118,17 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
   // What has waited through a stall does not show which relay the client uses now.
   if (caller_->has_ended() || (state_ == State::kStandby && now - arrival_time > kDeliveryDeadline)) return;
   detect_stall();
-  const bool is_media = is_rtp_or_rtcp(payload) && !is_rtcp_type(get_payload_type(payload));
+  const bool is_media = is_rtp(payload);
   if (release_time_ != kNever && (is_media || now - release_time_ > kMaxCloseDuration)) release_time_ = kNever;
   if (!is_stun(payload)) {
     pairs_.record_data({&allocation, peer});
     data_time_ = arrival_time;
     if (is_rtp_or_rtcp(payload)) periodic_payload_time_ = now;
+    if (is_rtp_or_rtcp(payload) && !is_media) first_rtcp_time_ = std::min(first_rtcp_time_, rtcp_time_ = now);
     if (state_ != State::kServing) enter_state(State::kServing);
+    if (is_rtp_or_rtcp(payload) && payload[1] == kTransportFeedbackType) reachability_.record_feedback();
   }
-  const bool is_for_peer = !is_stun(payload) || receive_stun({&allocation, peer}, payload);
+  const bool is_for_peer = !is_stun(payload) || receive_stun({&allocation, peer}, payload, arrival_time);
   record_contact(is_media);
   if (!is_for_peer) return;
   if (arrival_time - std::exchange(payload_time_, std::max(payload_time_, arrival_time)) >= kClientSilenceTime) {
@@ -134,7 +139,7 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
   caller_->send_payload(arrival_time, payload);
 }
 
-bool TurnSession::receive_stun(const IcePair& pair, Bytes payload) {
+bool TurnSession::receive_stun(const IcePair& pair, Bytes payload, Instant arrival_time) {
   const Instant now = worker_.now;
   const std::optional<StunMessage> message = decode_ice_message(payload);
   if (message && message->is_response() && !has_successor()) reachability_.record_response();
@@ -146,7 +151,11 @@ bool TurnSession::receive_stun(const IcePair& pair, Bytes payload) {
     }
     return false;
   }
-  if (message && message->message_class == StunClass::kSuccess) pairs_.record_response(pair);
+  if (message && message->message_class == StunClass::kSuccess) {
+    pairs_.record_response(pair);
+    access_delay_.record_response(arrival_time, message->transaction_id);
+    caller_->set_access_delay(access_delay_.get_delay());
+  }
   if (message && !message->is_response()) {
     const Duration interval = now - std::exchange(check_time_, now);
     if (interval >= kMinConsentInterval && interval < kClientSilenceTime) periodic_payload_time_ = now;
@@ -175,10 +184,16 @@ bool TurnSession::intercept_packet(const Packet& packet) {
     // It may have waited through the stall.
     if (state_ != State::kStandby && worker_.now - resume_time_ < kMinStallDuration) return true;
     const Instant serving_time = state_ != State::kStandby ? caller_->get_start_time() : kNever;
-    if (auto notice = sibling_.receive_notice(packet, serving_time)) handle_notice(std::move(*notice));
+    if (auto notice = sibling_.receive_notice(packet, serving_time, worker_.now - payload_time_ > kMinStallDuration))
+      handle_notice(std::move(*notice));
   } else if (state_ != State::kStandby) {
+    // The client still sends through the former relay, whose instance must follow the peer if that has moved too.
+    if (packet.header.stream == Stream::kReport && data_time_ < caller_->get_start_time() &&
+        notice_time_ > caller_->get_start_time() && sibling_.has_predecessor())
+      sibling_.forward_to_predecessor(packet);
     // An SDK seals for the sibling's instance from its first report on, but keeps an egress that answers.
-    const bool may_have_successor = worker_.should_move_callers() || sibling_.is_serving();
+    const bool may_have_successor =
+        worker_.should_move_callers() || sibling_.is_serving() || sibling_.has_asked_successor();
     if (!may_have_successor || packet.body.empty() || caller_->can_open_packet(packet)) return false;
     sibling_.forward_packet(packet);
   } else if (needs_takeover(packet.header)) {
@@ -192,6 +207,7 @@ bool TurnSession::intercept_packet(const Packet& packet) {
 
 void TurnSession::handle_notice(ServingNotice notice) {
   const bool is_client_active = worker_.now - payload_time_ <= kActivityTime;
+  if (notice.requests_status && state_ != State::kStandby) caller_->repeat_status();
   if (notice.kind != ServingNotice::Kind::kServing) {
     const bool is_leaving = notice.kind == ServingNotice::Kind::kLeaving && !allocations_.empty();
     if (is_leaving && state_ == State::kStandby) {
@@ -205,6 +221,8 @@ void TurnSession::handle_notice(ServingNotice notice) {
     }
     return;
   }
+  if (notice.first_audio && state_ != State::kStandby && has_successor())
+    caller_->record_successor_audio(*notice.first_audio, sibling_.get_start_time());
   unanswered_check_time_ = kNever;
   is_replaced_ |= notice.former_relay == worker_.shared.config.self.id;
   // A client that has moved may go on checking the pairs of this relay.
@@ -216,17 +234,23 @@ void TurnSession::handle_notice(ServingNotice notice) {
   }
   if (state_ == State::kStandby) {
     peer_check_ = std::move(notice.peer_check);
-    if (const auto check = decode_ice_message(peer_check_); check && notice.is_steered) pairs_.adopt_generation(*check);
-    if (notice.requests_takeover && !is_replaced_ && (notice.is_stopping || !worker_.should_move_callers()))
-      next_state_ = State::kTakingOver;
+    network_cost_ = notice.network_cost;
+    if (const auto check = decode_ice_message(peer_check_); check && notice.is_steered)
+      pairs_.adopt_generation(worker_.now, *check);
+    const bool accepts_request =
+        notice.requests_takeover && !is_replaced_ && (notice.is_stopping || !worker_.should_move_callers());
+    // An offer diverts the peer's media from a relay that reaches the client.
+    if (accepts_request && !has_lost_contact_) next_state_ = State::kTakingOver;
+    const bool needs_probes = notice.is_client_unreachable || (accepts_request && has_lost_contact_);
+    is_sibling_cut_off_ = notice.is_client_unreachable;
     if (!is_probing_for_sibling()) {
       probe_response_time_ = kNever;
-      if (notice.is_client_unreachable) {
+      if (needs_probes) {
         update_time_ = kDistantPast;
         request_poll();
       }
     }
-    probe_end_time_ = notice.is_client_unreachable ? worker_.now + kTakeoverTime : kDistantPast;
+    probe_end_time_ = needs_probes ? worker_.now + kTakeoverTime : kDistantPast;
   } else if ((has_successor() || (!notice.requests_takeover && !notice.is_client_unreachable)) &&
              (!is_client_active || has_only_checks)) {
     next_state_ = State::kStandby;
@@ -262,7 +286,7 @@ void TurnSession::enter_state(State state) {
   request_poll();
   if (state == State::kTakingOver) {
     if (const std::optional<StunMessage> check = decode_ice_message(peer_check_))
-      pairs_.move_peer(*check, addresses_.get_failover_port(worker_.random()));
+      pairs_.move_peer(worker_.now, *check, addresses_.get_failover_port(worker_.random()), network_cost_);
   }
   if (!changes_instance) return;
   // A takeover that the client has not followed leaves it with the sibling too.
@@ -273,9 +297,11 @@ void TurnSession::enter_state(State state) {
     peer_check_.clear();
     ringing_time_ = kNever;
   }
+  has_lost_contact_ = state == State::kStandby && (is_offer_unused || unreachable_time_ != kNever);
   if (caller_ != nullptr) has_moved ? detach_moved_caller() : caller_->detach_caller(false);
   inherited_username_ = get_username(peer_check_);
   caller_ = &ProxyCaller::attach_caller(worker_, grant_, select_succession(), *this);
+  caller_->set_access_delay(access_delay_.get_delay());
   reachability_ = {};
   unreachable_time_ = kNever;
   probe_end_time_ = kDistantPast;
@@ -286,10 +312,13 @@ ProxyCaller::Succession TurnSession::select_succession() {
   using enum ProxyCaller::Succession;
   if (state_ != State::kStandby && sibling_.has_predecessor()) return kHandover;
   if (peer_check_.empty()) return kNone;
-  return sibling_.is_serving() && !sibling_.detect_failure() && worker_.now >= probe_end_time_ ? kHandover : kFailover;
+  const bool is_cut_off = is_probing_for_sibling() && is_sibling_cut_off_;
+  return sibling_.is_serving() && !sibling_.detect_failure() && !is_cut_off ? kHandover : kFailover;
 }
 
 void TurnSession::detach_moved_caller() {
+  // This instance's status may be dated after the last one of its successor.
+  if (caller_->is_degraded()) sibling_.send_notice({.kind = ServingNotice::Kind::kJoining, .requests_status = true});
   const Instant successor_time = sibling_.get_start_time();
   caller_->detach_moved_caller(successor_time,
                                unreachable_time_ <= successor_time ? reachability_.get_contact_time() : kNever);
@@ -329,6 +358,7 @@ void TurnSession::update_reachability() {
   unreachable_time_ = is_unreachable ? worker_.now : kNever;
   owes_notice_ = true;
   send_notice();
+  update_presence();
 }
 
 bool TurnSession::is_probing_for_sibling() const { return worker_.now < probe_end_time_; }
@@ -360,8 +390,11 @@ bool TurnSession::is_client_lost() const {
 void TurnSession::update_presence() {
   const bool is_in_use = payload_time_ != kDistantPast || (has_delivered_ && !pairs_.has_ice());
   const Duration silence_time = sends_periodically() ? kClientSilenceTime : kIdleClientSilenceTime;
-  const bool is_silent =
-      is_in_use && pairs_.has_ice() && worker_.now - std::max(payload_time_, resume_time_) >= silence_time;
+  // RFC 3550 makes a client that sends RTCP reports do so on hold too.
+  const bool owes_rtcp =
+      first_rtcp_time_ <= rtcp_time_ - kActivityTime && payload_time_ - rtcp_time_ < kClientSilenceTime;
+  const bool is_silent = is_in_use && (pairs_.has_ice() || owes_rtcp) &&
+                         worker_.now - std::max(payload_time_, resume_time_) >= silence_time;
   // Firefox checks the standby's pairs after its relay has failed, but keeps its media on the dead one until a restart.
   const bool has_only_checks = is_in_use && !pairs_.is_steered() &&
                                data_time_ < caller_->get_start_time() - kDeliveryDeadline &&
@@ -372,14 +405,17 @@ void TurnSession::update_presence() {
   // The notices of a sibling that has taken over during a stall can follow the client's checks of this relay.
   const bool may_have_moved = data_time_ < resume_time_ && worker_.now - resume_time_ < kClientSilenceTime;
   // If the peer moves too, its old instance would return to this one, and both clients would keep their old pairs.
-  const bool is_handed_over = has_successor() && (worker_.should_move_callers() || unreachable_time_ != kNever);
-  caller_->set_presence({.is_primary = is_in_use || is_ringing || invites_peer,
-                         .sends_reports = (is_in_use && !is_silent && !is_handed_over) || invites_peer,
-                         .is_client_silent = is_silent || has_only_checks,
-                         .has_client = is_in_use,
-                         .is_in_doubt = (may_have_moved && sibling_.has_relay()) || is_offer_unanswered(),
-                         .is_unconfirmed = is_offer_unanswered(),
-                         .has_successor = has_successor()});
+  const bool is_handed_over =
+      has_successor() && (worker_.should_move_callers() || is_replaced_ || unreachable_time_ != kNever);
+  caller_->set_presence(
+      {.is_primary = is_in_use || is_ringing || invites_peer,
+       .sends_reports = (is_in_use && !is_silent && !is_handed_over) || invites_peer,
+       .is_client_silent = is_silent || has_only_checks,
+       .has_client = is_in_use,
+       .is_in_doubt = (may_have_moved && sibling_.has_relay()) || is_offer_unanswered(),
+       .is_client_unreachable = unreachable_time_ != kNever && worker_.now - unreachable_time_ < kTakeoverTime,
+       .is_unconfirmed = is_offer_unanswered(),
+       .has_successor = has_successor()});
 }
 
 // A session that lasts until the timeout ends just before it, so that the relay's last report has its record.
@@ -420,30 +456,61 @@ std::optional<Instant> TurnSession::poll(ClientSink& sink) {
   is_queued_ = false;
   if (next_state_) enter_state(*next_state_);
   if (std::exchange(has_peer_hint_, false)) caller_->introduce_to_peer(grant_.terms.peer_relays);
+  const uint64_t start_byte_count = sink.get_byte_count();
   for (Bytes payload; !(payload = caller_->pop_payload(sink)).empty();) deliver_payload(payload, sink);
+  probe_downlink(sink);
   if (worker_.now - update_time_ >= kUpdateInterval) {
     update_time_ = worker_.now;
     update_state();
     send_periodic_messages(sink);
   }
+  caller_->record_sent_bytes(sink.get_byte_count() - start_byte_count);
   return std::min(caller_->poll(), update_time_ + kUpdateInterval);
 }
 
 void TurnSession::deliver_payload(Bytes payload, DatagramSink& sink) {
   if (!is_stun(payload)) {
     if (payload[0] == kDtlsHandshakeType) pairs_.follow_newest_generation();
+    if (is_rtp(payload)) reachability_.record_delivery(worker_.now);
+    data_delivery_time_ = worker_.now;
     has_delivered_ |= pairs_.get_data_pair().allocation != nullptr;
-    return send_on_pair(pairs_.get_data_pair(), payload, sink);
+    if (!send_on_pair(pairs_.get_data_pair(), payload, sink)) caller_->revoke_delivery(payload);
+    return;
   }
   const std::optional<StunMessage> message = decode_ice_message(payload);
   const IcePair pair = message ? pairs_.select_pair(worker_.now, *message) : pairs_.get_data_pair();
-  if (pair.allocation == nullptr) return;
+  if (pair.allocation == nullptr) {
+    if (message && !message->is_response() && pairs_.is_unknown_restart(*message->username))
+      pass_check_to_successor(payload);
+    return;
+  }
   if (message && !message->is_response() && payload.size() <= kMaxCheckSize &&
       (peer_check_.empty() || pair == pairs_.get_data_pair()))
     store_peer_check(*message, payload);
-  if (message && !message->is_response() && pair == pairs_.get_data_pair() && !has_successor())
+  if (message && !message->is_response() && pair == pairs_.get_data_pair() && !has_successor()) {
     reachability_.record_check(worker_.now);
+    access_delay_.record_check(worker_.now, pair.allocation->relayed_address.port, message->transaction_id);
+  }
   send_on_pair(pair, payload, sink);
+  if (message && message->is_response()) send_filler(sink);
+}
+
+// libwebrtc checks no pair of a restart unless it outranks the one that receives, as that of a takeover does.
+void TurnSession::pass_check_to_successor(Bytes check) {
+  if (!pairs_.is_steered() || !sibling_.has_waiting_successor() || check.size() > kMaxCheckSize) return;
+  ServingNotice notice = make_notice();
+  notice.peer_check.assign(check.begin(), check.end());
+  notice.requests_takeover = true;
+  sibling_.send_notice_to_successor(notice);
+}
+
+// A controlled agent selects the offered pair once it receives data on it, and the peer may be muted or still moving.
+// libwebrtc takes a STUN message without a fingerprint for data, and then drops it.
+void TurnSession::send_filler(DatagramSink& sink) {
+  if (state_ != State::kTakingOver || worker_.now - data_delivery_time_ < kUpdateInterval / 2 ||
+      !pairs_.is_offer_accepted())
+    return;
+  send_on_pair(pairs_.get_data_pair(), encode_stun({.message_class = StunClass::kIndication}), sink);
 }
 
 // A controlled client leaves a nominated pair only for another.
@@ -454,10 +521,11 @@ void TurnSession::store_peer_check(const StunMessage& check, Bytes bytes) {
   peer_check_.assign(bytes.begin(), bytes.end());
 }
 
-void TurnSession::send_on_pair(const IcePair& pair, Bytes payload, DatagramSink& sink) {
-  if (pair.allocation == nullptr ||
-      !pair.allocation->send_payload(worker_.now, pair.peer, payload, worker_.random, sink))
-    worker_.increment_counter(RelayCounter::kUndeliverablePackets);
+bool TurnSession::send_on_pair(const IcePair& pair, Bytes payload, DatagramSink& sink) {
+  const bool is_sent = pair.allocation != nullptr &&
+                       pair.allocation->send_payload(worker_.now, pair.peer, payload, worker_.random, sink);
+  if (!is_sent) worker_.increment_counter(RelayCounter::kUndeliverablePackets);
+  return is_sent;
 }
 
 void TurnSession::send_periodic_messages(DatagramSink& sink) {
@@ -466,6 +534,7 @@ void TurnSession::send_periodic_messages(DatagramSink& sink) {
   if (state_ != State::kStandby) {
     offer_ringing_client();
     send_notice();
+    send_filler(sink);
     if (state_ != State::kTakingOver || !pairs_.has_open_offer()) return;
     for (const IcePair& pair : pairs_.list_offered_pairs()) send_on_pair(pair, peer_check_, sink);
   } else if (pairs_.is_steered() && now - keepalive_time_ >= kKeepaliveInterval && sibling_.is_serving()) {
@@ -477,12 +546,21 @@ void TurnSession::send_periodic_messages(DatagramSink& sink) {
   }
 }
 
+bool TurnSession::probes_own_client() const {
+  return pairs_.is_steered() && state_ != State::kStandby && sibling_.has_relay() && !has_successor();
+}
+
+void TurnSession::probe_downlink(DatagramSink& sink) {
+  if (!probes_own_client() || !reachability_.poll_downlink_probe(worker_.now)) return;
+  send_on_pair(pairs_.get_data_pair(), ReachabilityMonitor::make_probe(), sink);
+  update_reachability();
+}
+
 void TurnSession::send_probes(DatagramSink& sink) {
   if (!pairs_.is_steered()) return;
   if (is_probing_for_sibling()) {
     for (const IcePair& pair : pairs_.list_standby_pairs()) send_on_pair(pair, ReachabilityMonitor::make_probe(), sink);
-  } else if (state_ != State::kStandby && sibling_.has_relay() && !has_successor() &&
-             reachability_.needs_probe(worker_.now)) {
+  } else if (probes_own_client() && reachability_.needs_probe(worker_.now)) {
     send_on_pair(pairs_.get_data_pair(), ReachabilityMonitor::make_probe(), sink);
   }
 }
@@ -505,14 +583,19 @@ void TurnSession::send_notice() {
   if (!std::exchange(owes_notice_, false) && !is_due) return;
   notice_time_ = now;
   announced_peer_relay_ = peer_relays.front();
-  sibling_.send_notice(
-      {.peer_check = peer_check_,
-       .requests_takeover = state_ == State::kServing && worker_.should_move_callers() && pairs_.is_steered(),
-       .is_steered = pairs_.is_steered(),
-       .is_stopping = worker_.is_draining(),
-       .uptime_ms = (now - caller_->get_start_time()) / 1ms,
-       .peer_relays = peer_relays,
-       .is_client_unreachable = unreachable_time_ != kNever});
+  sibling_.send_notice(make_notice());
+}
+
+ServingNotice TurnSession::make_notice() const {
+  return {.peer_check = peer_check_,
+          .requests_takeover = state_ == State::kServing && worker_.should_move_callers() && pairs_.is_steered(),
+          .is_steered = pairs_.is_steered(),
+          .is_stopping = worker_.is_draining(),
+          .uptime_ms = (worker_.now - caller_->get_start_time()) / 1ms,
+          .peer_relays = caller_->get_peer_relays(),
+          .is_client_unreachable = unreachable_time_ != kNever,
+          .first_audio = caller_->get_first_audio(),
+          .network_cost = pairs_.get_network_cost()};
 }
 
 }  // namespace wovenline

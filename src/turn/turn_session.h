@@ -4,6 +4,7 @@
 #include <list>
 
 #include "common/token_bucket.h"
+#include "turn/access_delay_meter.h"
 #include "turn/ice_pair_selector.h"
 #include "turn/proxy_caller.h"
 #include "turn/reachability_monitor.h"
@@ -56,7 +57,7 @@ class TurnSession final : ProxyCaller::Listener {
 
   void handle_notice(ServingNotice notice);
   // Returns false if the peer need not get payload, which is STUN.
-  bool receive_stun(const IcePair& pair, Bytes payload);
+  bool receive_stun(const IcePair& pair, Bytes payload, Instant arrival_time);
   void enter_state(State state);
   ProxyCaller::Succession select_succession();
   void detach_moved_caller();
@@ -78,11 +79,17 @@ class TurnSession final : ProxyCaller::Listener {
   bool accepts_check();
   bool needs_takeover(const PacketHeader& header);
   void deliver_payload(Bytes payload, DatagramSink& sink);
+  void pass_check_to_successor(Bytes check);
   void store_peer_check(const StunMessage& check, Bytes bytes);
-  void send_on_pair(const IcePair& pair, Bytes payload, DatagramSink& sink);
+  // Returns false if payload has not left.
+  bool send_on_pair(const IcePair& pair, Bytes payload, DatagramSink& sink);
   void send_periodic_messages(DatagramSink& sink);
+  bool probes_own_client() const;
   void send_probes(DatagramSink& sink);
+  void probe_downlink(DatagramSink& sink);
+  void send_filler(DatagramSink& sink);
   void offer_ringing_client();
+  ServingNotice make_notice() const;
   void send_notice();
 
   Worker& worker_;
@@ -97,6 +104,11 @@ class TurnSession final : ProxyCaller::Listener {
   // Of the last that was not STUN.
   Instant data_time_ = kDistantPast;
   Instant periodic_payload_time_ = kDistantPast;
+  // Of the last payload to the client that was not STUN.
+  Instant data_delivery_time_ = kDistantPast;
+  // Of the client's last RTCP packet, and of its first.
+  Instant rtcp_time_ = kDistantPast;
+  Instant first_rtcp_time_ = kNever;
   Instant update_time_ = kDistantPast;
   // The end of the last poll.
   Instant poll_time_;
@@ -108,6 +120,7 @@ class TurnSession final : ProxyCaller::Listener {
   // Since when the sibling has been told that the client is unreachable; kNever while it is not.
   Instant unreachable_time_ = kNever;
   IcePairSelector pairs_;
+  AccessDelayMeter access_delay_;
 
   TurnGrant grant_;
   // This relay's index in TurnTerms::relays.
@@ -131,13 +144,18 @@ class TurnSession final : ProxyCaller::Listener {
   bool has_sibling_failed_ = false;
   // See ServingNotice.
   ByteVector peer_check_;
+  std::optional<uint16_t> network_cost_;
   // That of peer_check_ when this instance started.
   std::string inherited_username_;
   // Since when the client has sent checks to this standby while the sibling was not serving.
   Instant unanswered_check_time_ = kNever;
   Instant check_time_ = kDistantPast;
-  // The sibling cannot reach the client, so this standby probes it until then.
+  // The client has not answered this relay since it left for that reason, or ignored a takeover.
+  bool has_lost_contact_ = false;
+  // This standby probes the client until then, and takes over if it answers.
   Instant probe_end_time_ = kDistantPast;
+  // The reason for those probes is that the sibling cannot reach the client, and not its drain.
+  bool is_sibling_cut_off_ = false;
   // Of the first response to those probes.
   Instant probe_response_time_ = kNever;
   // The sibling has asked for a notice.

@@ -98,6 +98,34 @@ TEST(TurnCall, PayloadsThatTheDriverDropsAreNotOnTimeInTheRecord) {
   EXPECT_EQ(counts.on_time_packets[1], count_packets({&second}, TurnMesh::kVideoType));
 }
 
+TEST(TurnCall, PayloadAboveOneDatagramIsNotOnTimeInTheRecord) {
+  TurnMesh mesh("ab");
+  auto [first, second] = mesh.add_turn_call(5);
+  for (const size_t size : {1468, 1469}) first.send_channel_data(make_rtp_packet(TurnMesh::kVideoType, size, size));
+  mesh.run_for(200ms);
+  ASSERT_EQ(second.refresh_allocation(0), StunError::kNone);
+  const ReceptionCounts counts = mesh.get_relay(2).build_load_report().ended_calls.at(0).counts;
+  EXPECT_EQ(counts.on_time_packets[1], second.deliveries.size());
+}
+
+TEST(TurnCall, ClientsWithoutIceThatStopTheirRtcpAreLostAndCanReturn) {
+  TurnMesh mesh("ab");
+  auto [first, second] = mesh.add_turn_call(5);
+  for (int round = 0; round < 5; ++round) {
+    for (const TurnTestClient* client : {&first, &second})
+      client->send_channel_data(ByteVector{0x80, 201, 0, 1, 0, 0, 0, 0});
+    mesh.run_for(6s);
+    ASSERT_EQ(mesh.get_relay(1).get_status().primary_caller_count, 1);
+  }
+  mesh.run_for(12s);
+  for (const RelayId relay : {1, 2}) {
+    EXPECT_EQ(mesh.get_relay(relay).get_status().primary_caller_count, 0);
+    EXPECT_EQ(mesh.get_relay(relay).build_load_report().ended_calls.at(0).session.end, SessionEnd::kLost);
+  }
+  send_media(mesh, {&first, &second}, 1s);
+  EXPECT_GE(count_packets({&second}), 48);
+}
+
 TEST(TurnCall, VideoIsPolicedToTheRatesOfTheLastUpdate) {
   TurnMesh mesh("ab");
   auto [first, second] = mesh.add_turn_call(5);

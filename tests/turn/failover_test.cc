@@ -1,7 +1,9 @@
 // How the two relays of a TURN client share it, on virtual time.
 #include "control/participant_quality.h"
 #include "support/expected_failure.h"
+#include "turn/ice_message.h"
 #include "turn/media_helpers.h"
+#include "turn/relayed_addresses.h"
 
 namespace wovenline {
 namespace {
@@ -14,6 +16,15 @@ ByteVector make_check(const std::string& username, uint8_t transaction, uint32_t
   check[kStunHeaderSize] = 0xc0;
   check[kStunHeaderSize + 1] = 0x57;
   return check;
+}
+
+// Its SSRC is constant.
+ByteVector make_numbered_audio(uint16_t sequence) {
+  ByteVector packet = make_rtp_packet(TurnMesh::kAudioType, 0);
+  packet[2] = sequence >> 8;
+  packet[3] = sequence & 0xff;
+  packet[8] = 1;
+  return packet;
 }
 
 // A participant with libwebrtc has allocations at relays 1 and 3. Its peer is at relay 2.
@@ -145,6 +156,23 @@ TEST_F(TurnFailoverTest, StandbyTakesOverAClientThatHasSentItNoCheck) {
   expect_takeover();
 }
 
+// A controlled agent selects a pair on which it receives data. libwebrtc takes STUN without a fingerprint for that.
+TEST_F(TurnFailoverTest, TakeoverSendsDataOnTheOfferedPairIfThePeerIsMuted) {
+  mesh_.pause_relay(1, 1h);
+  mesh_.run_for(800ms);
+  expect_takeover();
+  const auto is_filler = [&, offered_address = standby_.deliveries.at(0).peer](const auto& delivery) {
+    return delivery.peer == offered_address && delivery.payload.size() == kStunHeaderSize &&
+           decode_stun(delivery.payload).value().message_class == StunClass::kIndication;
+  };
+  mesh_.run_for(100ms);
+  EXPECT_TRUE(std::ranges::any_of(standby_.deliveries, is_filler));
+  send_media(mesh_, {&standby_}, 100ms);
+  standby_.deliveries.clear();
+  send_media(mesh_, {&standby_}, 1s);
+  EXPECT_TRUE(std::ranges::none_of(standby_.deliveries, is_filler));
+}
+
 TEST_F(TurnFailoverTest, TakeoverEndsOnTheCheapestNetwork) {
   TurnTestClient& cellular = mesh_.add_client(3, credential_);
   ASSERT_EQ(cellular.allocate_address(), kNone);
@@ -153,6 +181,21 @@ TEST_F(TurnFailoverTest, TakeoverEndsOnTheCheapestNetwork) {
   send_media(mesh_, {&peer_}, 400ms);
   cellular.send_indication(cellular.deliveries.at(0).peer, make_check("peer:own", 9, 900));
   expect_takeover();
+}
+
+// A peer that fails over too would take that cost for its offered pair, and prune it.
+TEST_F(TurnFailoverTest, TakeoverPassesACheckOfADearerNetworkOnlyIfTheFormerOneIsSilent) {
+  TurnTestClient& cellular = mesh_.add_client(3, credential_);
+  ASSERT_EQ(cellular.allocate_address(), kNone);
+  cellular.bind_channel(peer_.relayed_address);
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 400ms);
+  for (const uint8_t transaction : {8, 9}) {
+    const ByteVector check = make_check("peer:own", transaction, 900);
+    cellular.send_indication(cellular.deliveries.at(0).peer, check);
+    EXPECT_EQ(has_arrived(peer_, check), transaction == 9);
+    send_media(mesh_, {&peer_}, 400ms);
+  }
 }
 
 TEST_F(TurnFailoverTest, CheckThatFirstMeetsTheFailureStartsATakeoverToo) {
@@ -242,11 +285,108 @@ TEST_F(TurnAccessCutTest, StandbyTakesOverIfOnlyTheDirectionToTheClientIsCut) {
   mesh_.link_filter = [&](const auto& datagram) { return datagram.destination != primary_.address; };
   peer_.send_channel_data(peer_check_);
   send_media(mesh_, {&primary_, &peer_}, 1s);
-  report_expected_failure(standby_.deliveries.empty(), "K960: a cut towards a TURN client costs over 1 s");
+  EXPECT_FALSE(standby_.deliveries.empty());
   send_media(mesh_, {&primary_, &peer_}, 300ms);
   expect_takeover();
   send_media(mesh_, {&standby_, &peer_}, 4s);
   EXPECT_GE(count_packets({&standby_}), 200);
+}
+
+TEST_F(TurnAccessCutTest, CutTowardsTheClientIsFoundWithoutACheckOfThePeer) {
+  mesh_.link_filter = [&](const auto& datagram) { return datagram.destination != primary_.address; };
+  send_media(mesh_, {&primary_, &peer_}, 800ms);
+  EXPECT_GT(count_packets({&standby_}), 0);
+  expect_takeover();
+}
+
+TEST_F(TurnAccessCutTest, PeersRecordHasTheAudioThatReachedNoRelay) {
+  uint16_t sequence = 65'500;
+  const auto send_audio = [&](const TurnTestClient& client, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      client.send_channel_data(make_numbered_audio(++sequence));
+      send_media(mesh_, {&peer_}, 20ms);
+    }
+  };
+  send_audio(primary_, 1s);
+  mesh_.link_filter = [&](const auto& datagram) {
+    return datagram.source != primary_.address && datagram.destination != primary_.address;
+  };
+  send_audio(primary_, 800ms);
+  ASSERT_TRUE(has_arrived(standby_, peer_check_));
+  send_audio(standby_, 6s);
+  ASSERT_EQ(peer_.refresh_allocation(0), kNone);
+  const ReceptionCounts counts = take_sessions(2).at(0).counts;
+  EXPECT_EQ(counts.expected_packets[0] - counts.on_time_packets[0], 40);
+  EXPECT_NEAR(counts.longest_audio_gap_ms, 860, 20);
+  EXPECT_EQ(counts.bad_window_count, 1);
+}
+
+TEST_F(TurnFailoverTest, NeitherReorderingNorAPauseNorAJumpOfRtpSequenceNumbersIsALoss) {
+  const auto send_audio = [&](std::initializer_list<uint16_t> sequences) {
+    for (const uint16_t sequence : sequences) {
+      primary_.send_channel_data(make_numbered_audio(sequence));
+      send_media(mesh_, {&peer_}, 20ms);
+    }
+  };
+  send_audio({7, 20, 3, 30});
+  for (uint16_t sequence = 100; sequence < 120; ++sequence) send_audio({sequence});
+  send_audio({122, 120, 121, 121, 123});
+  send_media(mesh_, {&peer_}, 2s);
+  send_audio({124, 125, 9000, 9001, 500, 501});
+  ASSERT_EQ(peer_.refresh_allocation(0), kNone);
+  const ReceptionCounts counts = take_sessions(2).at(0).counts;
+  EXPECT_EQ(counts.expected_packets, counts.on_time_packets);
+  EXPECT_LT(counts.longest_audio_gap_ms, 100);
+}
+
+TEST_F(TurnAccessCutTest, ClientThatSendsFeedbackGetsNoProbes) {
+  primary_.rejects_invalid_checks = false;
+  primary_.deliveries.clear();
+  for (int step = 0; step < 20; ++step) {
+    primary_.send_channel_data(ByteVector{0x8f, 205, 0, 1, 0, 0, 0, 0});
+    send_media(mesh_, {&primary_, &peer_}, 240ms);
+  }
+  EXPECT_EQ(primary_.deliveries.size(), count_packets({&primary_}));
+}
+
+TEST_F(TurnAccessCutTest, NeitherLossNorAnOutageOfTheClientsOwnDownlinkMovesIt) {
+  Random random(1);
+  bool is_down = false;
+  uint64_t loss_percent = 0;
+  mesh_.link_filter = [&](const auto& datagram) {
+    const auto is_client = [&](const auto& address) {
+      return address == primary_.address || address == standby_.address;
+    };
+    if (!is_client(datagram.source) && !is_client(datagram.destination)) return true;
+    return !(is_down && is_client(datagram.destination)) && random() % 100 >= loss_percent;
+  };
+  for (Duration outage = 400ms; outage < 2500ms; outage += 130ms) {
+    is_down = true;
+    send_media(mesh_, {&primary_, &peer_}, outage);
+    is_down = false;
+    send_media(mesh_, {&primary_, &peer_}, 1s);
+  }
+  loss_percent = 20;
+  send_media(mesh_, {&primary_, &peer_}, 2min);
+  EXPECT_FALSE(has_arrived(standby_, peer_check_));
+}
+
+TEST_F(TurnAccessCutTest, DrainedStandbyKeepsTheClientUntilThePrimaryReachesItAgain) {
+  mesh_.link_filter = [&](const auto& datagram) {
+    return datagram.source != primary_.address && datagram.destination != primary_.address;
+  };
+  send_media(mesh_, {&primary_, &peer_}, 560ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 3s);
+  for (RelayId relay = 1; relay <= 4; ++relay)
+    mesh_.get_relay(relay).apply_control_update({.policy = TrafficPolicy{{{{PolicyScope::kRelay, "relay-3"}, true}}}});
+  const size_t packet_count = count_packets({&standby_});
+  send_media(mesh_, {&standby_, &peer_}, 10s);
+  EXPECT_EQ(count_packets({&standby_}), packet_count + 500);
+  primary_.deliveries.clear();
+  mesh_.link_filter = [](const auto&) { return true; };
+  send_media(mesh_, {&standby_, &peer_}, 500ms);
+  EXPECT_TRUE(has_arrived(primary_, peer_check_));
 }
 
 TEST_F(TurnAccessCutTest, NeitherAHoldNorAnOutageOfTheClientsOwnLinkMovesIt) {
@@ -303,6 +443,19 @@ TEST_F(TurnFailoverTest, OnlyThePairWithThePeersLowestCandidateIsAnswered) {
     ASSERT_EQ(primary_.create_permission(get_stream_address(relay_index, uses_tls)), kNone);
   EXPECT_FALSE(is_check_answered(primary_, get_stream_address(0, false)));
   EXPECT_TRUE(is_check_answered(primary_, get_stream_address(1, true)));
+}
+
+// libwebrtc prunes the offered pair unless it outranks the selected one, which it then leaves only after 2.5 s.
+TEST_F(TurnFailoverTest, OfferIsExpectedNotToOutrankThePairOfAPeerWithOnlyUdp) {
+  const RelayedAddresses addresses(5);
+  const SocketAddress selected_address = find_media_source(primary_).value();
+  // The offered pair has the priority of the client's own candidate over UDP.
+  report_expected_failure(addresses.get_rank(1, selected_address) >= CandidateRank::kOther,
+                          "K745: Chromium needs 3 s to fail over if its peer has no candidate over TCP or TLS");
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 2500ms);
+  expect_takeover();
+  EXPECT_GE(count_packets({&standby_}), 100);
 }
 
 TEST_F(TurnFailoverTest, ClientReturnsToThePairOfLowPriorityAfterATakeover) {
@@ -399,6 +552,50 @@ TEST_F(TurnFailoverTest, StandbyKeepsOnlyTheNewestAllocationAliveAndTakesOverOnI
   EXPECT_TRUE(has_arrived(successor, peer_check_));
 }
 
+// A NAT gives each socket of the client another IP address.
+class TurnNatPoolTest : public TurnFailoverTest {
+ protected:
+  TurnTestClient& add_pooled_allocation(RelayId relay) {
+    TurnTestClient& client = mesh_.add_client(relay, credential_);
+    EXPECT_EQ(client.allocate_address(), kNone);
+    EXPECT_EQ(client.bind_channel(peer_.relayed_address), kNone);
+    return client;
+  }
+};
+
+TEST_F(TurnNatPoolTest, ClientsCheckShowsAnIceRestart) {
+  ASSERT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  TurnTestClient& successor = add_pooled_allocation(1);
+  successor.send_channel_data(make_check("peer2:own2", 4));
+  EXPECT_FALSE(is_check_answered(primary_, peer_.relayed_address));
+  EXPECT_TRUE(find_media_source(successor));
+}
+
+TEST_F(TurnNatPoolTest, PeersCheckShowsAnIceRestart) {
+  ASSERT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  TurnTestClient& successor = add_pooled_allocation(1);
+  const ByteVector check = make_check("own2:peer2", 3);
+  peer_.send_channel_data(check);
+  EXPECT_TRUE(has_arrived(successor, check));
+}
+
+TEST_F(TurnNatPoolTest, FurtherNetworkIsNoIceRestart) {
+  ASSERT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  TurnTestClient& cellular = add_pooled_allocation(1);
+  ASSERT_EQ(cellular.create_permission(get_stream_address(0, false, 1)), kNone);
+  cellular.send_channel_data(make_check("peer:own", 4, 900));
+  EXPECT_TRUE(is_check_answered(primary_, peer_.relayed_address));
+  EXPECT_FALSE(find_media_source(cellular));
+}
+
+TEST_F(TurnNatPoolTest, StandbyKeepsOnlyTheAllocationOfTheRestartAlive) {
+  TurnTestClient& successor = add_pooled_allocation(3);
+  successor.send_channel_data(make_check("peer2:own2", 4));
+  send_media(mesh_, {&primary_, &peer_}, 10s);
+  EXPECT_TRUE(standby_.deliveries.empty());
+  EXPECT_EQ(successor.deliveries.size(), 1);
+}
+
 TEST_F(TurnFailoverTest, LaterCredentialReplacesTheSibling) {
   const TurnCredential credential = TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1, 4}, {2}));
   add_allocation(1, primary_, credential);
@@ -408,6 +605,14 @@ TEST_F(TurnFailoverTest, LaterCredentialReplacesTheSibling) {
     EXPECT_FALSE(is_check_answered(new_standby, peer_.relayed_address));
     send_media(mesh_, {&primary_, &peer_}, 1s);
   }
+}
+
+TEST_F(TurnFailoverTest, ReplacedStandbyDoesNotTakeOver) {
+  add_allocation(1, primary_, TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1, 4}, {2})));
+  send_media(mesh_, {&primary_, &peer_}, 7s);
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 1s);
+  EXPECT_FALSE(has_arrived(standby_, peer_check_));
 }
 
 TEST_F(TurnFailoverTest, RestartedPrimaryLeavesTheClientWithItsStandbyAndRecordsNoSession) {
@@ -444,6 +649,25 @@ TEST_F(TurnFailoverTest, DrainIsRecordedAsAMoveAndDegradesNobody) {
   EXPECT_EQ(total.failover_count, 1);
   EXPECT_EQ(total.expected_packets, total.on_time_packets);
   EXPECT_LT(total.longest_audio_gap_ms, 200);
+}
+
+TEST_F(TurnFailoverTest, RecordHasTheIpBytesToTheClient) {
+  size_t byte_count = 0;
+  for (const auto& delivery : primary_.deliveries) byte_count += 28 + kChannelHeaderSize + delivery.payload.size();
+  ASSERT_EQ(primary_.refresh_allocation(0), kNone);
+  EXPECT_NEAR(take_sessions(1).at(0).session.downlink_bytes, byte_count, 2 * 132);
+}
+
+TEST_F(TurnFailoverTest, DrainIsNoVideoFreeze) {
+  send_media(mesh_, {&primary_, &peer_}, 2s, 200);
+  mesh_.get_relay(1).begin_drain();
+  send_media(mesh_, {&primary_, &peer_}, 200ms, 200);
+  expect_takeover();
+  // The client changes its pair late.
+  send_media(mesh_, {&primary_, &peer_}, 1s, 200);
+  send_media(mesh_, {&standby_, &peer_}, 4s, 200);
+  for (TurnTestClient* client : {&standby_, &peer_}) ASSERT_EQ(client->refresh_allocation(0), kNone);
+  for (const RelayId relay : {1, 2, 3}) EXPECT_EQ(take_sessions(relay).at(0).counts.video_freeze_ms, 0) << relay;
 }
 
 TEST_F(TurnFailoverTest, ChecksOfAClientThatHasMovedDoNotProlongADrain) {
@@ -555,6 +779,19 @@ TEST_F(TurnFailoverTest, StandbyReportsTheClientOnlyOnceItAnswersTheTakeover) {
   EXPECT_FALSE(report.active_calls.empty());
 }
 
+TEST_F(TurnFailoverTest, UnansweredTakeoverKeepsThePeerDegradedAndDeliversNothing) {
+  mesh_.link_filter = [&](const auto& datagram) { return datagram.destination != standby_.address; };
+  mesh_.pause_relay(1, 1h);
+  send_media(mesh_, {&peer_}, 1s);
+  for (int step = 0; step < 50; ++step) {
+    ASSERT_EQ(mesh_.get_relay(2).get_status().degraded_caller_count, 1) << step;
+    send_media(mesh_, {&peer_}, 100ms);
+  }
+  const ReceptionCounts counts = take_sessions(3).at(0).counts;
+  EXPECT_EQ(counts.on_time_packets[0], 0);
+  EXPECT_GE(counts.longest_audio_gap_ms, 2900);
+}
+
 TEST_F(TurnFailoverTest, OnlyTheServingRelayListsTheClient) {
   const auto count_listings = [&](RelayId relay) {
     return std::ranges::count_if(mesh_.get_relay(relay).build_load_report().active_calls,
@@ -644,6 +881,96 @@ TEST_P(TurnSharedRelayTest, ClientsFindEachOtherAfterARestartWithoutAPause) {
   for (const auto& clients : clients_) EXPECT_GE(count_packets({clients[1]}), 48);
 }
 
+// libwebrtc may repeat a lost check only after those of all other pairs.
+TEST_P(TurnSharedRelayTest, FirstChecksAfterACrashReachThePeer) {
+  mesh_.pause_relay(1, 1h);
+  for (int step = 0; step < 50 && answered_.size() < 2; ++step) run_call(0, 0, 20ms);
+  mesh_.run_for(40ms);
+  const std::array checks{make_check("second:first", 5), make_check("first:second", 6)};
+  for (const size_t index : {0, 1})
+    clients_[index][1]->send_indication(clients_[index][1]->deliveries.at(0).peer, checks[index]);
+  mesh_.run_for(40ms);
+  for (const size_t index : {0, 1}) {
+    EXPECT_EQ(std::ranges::count(clients_[index ^ 1][1]->deliveries, checks[index], &TurnTestClient::Delivery::payload),
+              1);
+  }
+}
+
+TEST_P(TurnSharedRelayTest, RecordsHaveTheAudioBetweenAPausedRelayAndItsStandby) {
+  uint16_t sequence = 0;
+  const auto send_audio = [&](std::optional<size_t> relay_index, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms, ++sequence) {
+      for (const auto& clients : clients_) {
+        if (relay_index) clients[*relay_index]->send_channel_data(make_numbered_audio(sequence));
+      }
+      mesh_.run_for(20ms);
+    }
+  };
+  send_audio(0, 1s);
+  mesh_.pause_relay(1, 3s);
+  send_audio(std::nullopt, 900ms);
+  send_audio(1, 8s);
+  const LoadReport report = mesh_.get_relay(1).build_load_report();
+  ASSERT_EQ(report.ended_calls.size(), 2);
+  for (const CallQuality& record : report.ended_calls) {
+    EXPECT_NEAR(record.counts.longest_audio_gap_ms, 920, 40);
+    EXPECT_NEAR(record.counts.expected_packets[0] - record.counts.on_time_packets[0], 45, 1);
+  }
+}
+
+// A fresh payload ends the doubt of the resumed relay, which then reports the outage.
+TEST_F(TurnFailoverTest, SuccessorRepeatsItsStatusAfterALaterOneOfTheFormerRelay) {
+  mesh_.pause_relay(1, 5s);
+  send_media(mesh_, {&peer_}, 400ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 4500ms);
+  mesh_.get_relay(3).build_load_report();
+  primary_.send_channel_data(make_rtp_packet(TurnMesh::kAudioType, 1));
+  send_media(mesh_, {&standby_, &peer_}, 5s);
+  ASSERT_TRUE(has_reported_degradation(1));
+  EXPECT_THAT(mesh_.get_relay(3).build_load_report().status_changes,
+              testing::ElementsAre(testing::Field(&CallerStatusChange::reason, StatusReason::kNone)));
+}
+
+TEST_P(TurnSharedRelayTest, PausedRelayReportsOnlyTheOutageBeforeTheTakeover) {
+  mesh_.pause_relay(1, 3s);
+  for (int step = 0; step < 35; ++step) {
+    for (const auto& clients : clients_) clients[0]->queue_channel_data(make_rtp_packet(TurnMesh::kAudioType, 1));
+    mesh_.run_for(20ms);
+  }
+  run_call(1, 1, 12s);
+  const LoadReport report = mesh_.get_relay(1).build_load_report();
+  EXPECT_TRUE(report.status_changes.empty());
+  ASSERT_EQ(report.ended_calls.size(), 2);
+  for (const CallQuality& record : report.ended_calls) {
+    EXPECT_LE(record.counts.longest_audio_gap_ms, 800);
+    EXPECT_LE(record.counts.expected_packets[0] - record.counts.on_time_packets[0], 40);
+  }
+}
+
+TEST_P(TurnSharedRelayTest, RelayThatCannotReachItsClientsLeavesTheirStatusToTheStandby) {
+  for (const auto& clients : clients_) {
+    for (TurnTestClient* client : clients) client->rejects_invalid_checks = true;
+    clients[0]->send_channel_data(encode_stun({.message_class = StunClass::kSuccess}));
+  }
+  run_call(0, 0, 1s);
+  mesh_.link_filter = [&](const auto& datagram) {
+    return std::ranges::none_of(clients_, [&](const auto& clients) {
+      return datagram.source == clients[0]->address || datagram.destination == clients[0]->address;
+    });
+  };
+  std::array<StatusReason, 2> newest_reasons{};
+  for (int step = 0; step < 400; ++step) {
+    const size_t relay_index = step < 40 ? 0 : 1;
+    run_call(relay_index, relay_index, 20ms);
+    for (const RelayId relay : {2, 1}) {
+      for (const CallerStatusChange& change : mesh_.get_relay(relay).build_load_report().status_changes)
+        newest_reasons[change.participant] = change.reason;
+    }
+  }
+  EXPECT_THAT(newest_reasons, testing::Each(StatusReason::kNone));
+}
+
 TEST_P(TurnSharedRelayTest, ClientWhosePeerDoesNotFollowIsDegraded) {
   for (const RelayId relay : {1, 2}) ASSERT_EQ(mesh_.get_relay(relay).get_status().degraded_caller_count, 0);
   clients_[1][1]->report_stream_end();
@@ -653,6 +980,47 @@ TEST_P(TurnSharedRelayTest, ClientWhosePeerDoesNotFollowIsDegraded) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OffsetsMs, TurnSharedRelayTest, testing::Values(0, 20, 50, 80));
+
+// Both participants leave relays 1 and 2 for 3 and 4. Each sends on its old pair for as long as that receives.
+TEST(TurnDrainedRegionTest, IceRestartOfBothParticipantsMovesTheirMediaToTheNewPairs) {
+  TurnMesh mesh("aabb");
+  const auto connect_clients = [&](const AttachmentList& relays, RelayId serving_relay, const std::string& username) {
+    std::array<TurnTestClient*, 2> clients{};
+    for (const ParticipantIndex index : {0, 1}) {
+      clients[index] = &mesh.add_client(
+          relays.front(), TurnMesh::make_credential(mesh.issue_ticket(6, index, relays, relays), true, serving_relay));
+      EXPECT_EQ(clients[index]->allocate_address(), kNone);
+    }
+    for (const size_t index : {0, 1}) clients[index]->bind_channel(clients[index ^ 1]->relayed_address);
+    for (int round = 0; round < 2; ++round) {
+      clients[0]->send_channel_data(make_check(username, 1));
+      clients[1]->send_channel_data(make_check(swap_fragments(username), 2));
+      mesh.run_for(20ms);
+    }
+    return clients;
+  };
+  const auto old_clients = connect_clients({1, 2}, kNoRelay, "second:first");
+  for (RelayId relay = 1; relay <= 4; ++relay)
+    mesh.get_relay(relay).apply_control_update({.policy = TrafficPolicy{{{{PolicyScope::kRegion, "a"}, true}}}});
+  send_media(mesh, {old_clients[0], old_clients[1]}, 3s);
+  const auto new_clients = connect_clients({3, 4}, 1, "second2:first2");
+  for (int round = 0; round < 6; ++round) {
+    send_media(mesh, {old_clients[0], old_clients[1]}, 500ms);
+    new_clients[0]->send_channel_data(make_check("second2:first2", 1));
+    new_clients[1]->send_channel_data(make_check("first2:second2", 2));
+  }
+  for (const size_t index : {0, 1}) EXPECT_GE(count_packets({new_clients[index]}), 130);
+  send_media(mesh, {new_clients[0], new_clients[1]}, 4s);
+  for (const size_t index : {0, 1}) EXPECT_EQ(count_packets({old_clients[index], new_clients[index]}), 500);
+  for (const RelayId relay : {1, 3}) {
+    const LoadReport report = mesh.get_relay(relay).build_load_report();
+    for (const CallerStatusChange& change : report.status_changes) EXPECT_EQ(change.reason, StatusReason::kNone);
+    for (const CallQuality& record : report.ended_calls) {
+      EXPECT_NE(record.session.end, SessionEnd::kLost);
+      EXPECT_EQ(record.counts.expected_packets, record.counts.on_time_packets);
+    }
+  }
+}
 
 // A participant without libwebrtc has allocations at relays 1 and 3.
 class TurnUnsteeredClientTest : public testing::Test {
@@ -706,6 +1074,37 @@ TEST_F(TurnUnsteeredClientTest, OnlyAnIceRestartMovesItFromADrainingRelay) {
   }
 }
 
+TEST_F(TurnUnsteeredClientTest, ReconnectionIsNotReportedAsHealthyWhileThePeerCountsItsOutage) {
+  mesh_.pause_relay(1, 2s);
+  send_media(mesh_, {&peer_}, 2s);
+  mesh_.restart_relay(1, mesh_.get_address(1));
+  send_media(mesh_, {&peer_}, 1s);
+  TurnTestClient& successor = mesh_.add_client(1, credential_);
+  ASSERT_EQ(successor.allocate_address(), kNone);
+  ASSERT_EQ(successor.bind_channel(peer_.relayed_address), kNone);
+  successor.send_channel_data(encode_stun({.username = "peer2:own2"}));
+  send_media(mesh_, {&successor, &peer_}, 2s);
+  const LoadReport report = mesh_.get_relay(1).build_load_report();
+  ASSERT_FALSE(report.status_changes.empty());
+  for (const CallerStatusChange& change : report.status_changes) EXPECT_NE(change.reason, StatusReason::kNone);
+  for (const ActiveCall& call : report.active_calls)
+    EXPECT_TRUE(call.turn_instance_id == 0 || call.reason != StatusReason::kNone);
+}
+
+// A later credential has another standby, and lists the serving relay, at which the client does not allocate again.
+TEST_F(TurnUnsteeredClientTest, NewConnectionAtARelayThatTheOldCredentialLacksIsAMove) {
+  send_media(mesh_, {&peer_}, 400ms);
+  TurnTestClient& successor = mesh_.add_client(4, TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {4, 1}, {2})));
+  ASSERT_EQ(successor.allocate_address(), kNone);
+  ASSERT_EQ(successor.bind_channel(peer_.relayed_address), kNone);
+  successor.send_channel_data(encode_stun({.username = "peer2:own2"}));
+  send_media(mesh_, {&successor, &peer_}, 25s);
+  const LoadReport report = mesh_.get_relay(1).build_load_report();
+  EXPECT_TRUE(report.status_changes.empty());
+  EXPECT_EQ(report.ended_calls.at(0).session.end, SessionEnd::kMoved);
+  EXPECT_LT(report.ended_calls.at(0).counts.longest_audio_gap_ms, 200);
+}
+
 TEST_F(TurnUnsteeredClientTest, NeedsAnIceRestartAfterACrash) {
   mesh_.pause_relay(1, 1h);
   send_media(mesh_, {&peer_}, 1s);
@@ -730,6 +1129,14 @@ class TurnSdkPeerTest : public testing::TestWithParam<RelayId> {
     send_media(mesh_, {&primary_}, 1s);
     peer_.client->send_packet(mesh_.get_time(), Layer::kAudio, peer_check_);
     send_media(mesh_, {&primary_}, 3s);
+  }
+
+  void send_audio(const TurnTestClient& client, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      const Instant now = mesh_.get_time();
+      peer_.client->send_packet(now, Layer::kAudio, make_rtp_packet(TurnMesh::kAudioType, get_number(now)));
+      send_media(mesh_, {&client}, 20ms);
+    }
   }
 
   bool has_got_offer() const {
@@ -763,13 +1170,6 @@ TEST_P(TurnSdkPeerTest, StandbyTakesOverFromACrashedPrimary) {
 }
 
 TEST_P(TurnSdkPeerTest, DrainLosesNoAudioOfThePeer) {
-  const auto send_audio = [&](const TurnTestClient& client, Duration duration) {
-    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
-      const Instant now = mesh_.get_time();
-      peer_.client->send_packet(now, Layer::kAudio, make_rtp_packet(TurnMesh::kAudioType, get_number(now)));
-      send_media(mesh_, {&client}, 20ms);
-    }
-  };
   send_audio(primary_, 2s);
   for (RelayId relay = 1; relay <= 4; ++relay)
     mesh_.get_relay(relay).apply_control_update({.policy = TrafficPolicy{{{{PolicyScope::kRelay, "relay-1"}, true}}}});
@@ -780,7 +1180,102 @@ TEST_P(TurnSdkPeerTest, DrainLosesNoAudioOfThePeer) {
   EXPECT_EQ(count_packets({&primary_, &standby_}), 410);
 }
 
+// An SDK that shares the relay moves to the standby too, and addresses the former egress from there.
+TEST_P(TurnSdkPeerTest, StopLosesNoAudioOfThePeer) {
+  send_audio(primary_, 2s);
+  mesh_.get_relay(1).begin_drain();
+  send_audio(primary_, 200ms);
+  ASSERT_TRUE(has_got_offer());
+  send_audio(standby_, 6s);
+  mesh_.run_for(100ms);
+  EXPECT_EQ(count_packets({&primary_, &standby_}), 410);
+}
+
+// The client checks no pair of the restart, because none outranks the one that receives.
+TEST_P(TurnSdkPeerTest, PeersCheckMovesTheClientToTheRelayOfItsIceRestart) {
+  send_audio(primary_, 2s);
+  for (RelayId relay = 1; relay <= 4; ++relay)
+    mesh_.get_relay(relay).apply_control_update({.policy = TrafficPolicy{{{{PolicyScope::kRegion, "a"}, true}}}});
+  TurnTestClient& successor =
+      mesh_.add_client(4, TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {4, 2}, peer_relays_), false, 1));
+  send_audio(primary_, 1s);
+  ASSERT_EQ(successor.allocate_address(), kNone);
+  ASSERT_EQ(successor.bind_channel(primary_.channel_peer), kNone);
+  send_audio(primary_, 1s);
+  EXPECT_TRUE(successor.deliveries.empty());
+  const ByteVector check = make_check("own2:peer2", 3);
+  peer_.client->send_packet(mesh_.get_time(), Layer::kAudio, check);
+  send_audio(primary_, 200ms);
+  ASSERT_FALSE(successor.deliveries.empty());
+  EXPECT_EQ(successor.deliveries[0].payload, check);
+  EXPECT_NE(successor.deliveries[0].peer, primary_.channel_peer);
+  send_audio(successor, 4s);
+  mesh_.run_for(100ms);
+  EXPECT_EQ(count_packets({&primary_, &successor}), 410);
+}
+
+TEST_P(TurnSdkPeerTest, QualityIsExpectedToLackAudioThatReachedNoRelay) {
+  for (uint16_t sequence = 0; sequence < 100; ++sequence) {
+    if (sequence < 40 || sequence >= 60) primary_.send_channel_data(make_numbered_audio(sequence));
+    mesh_.run_for(20ms);
+  }
+  const ClientStatistics statistics = peer_.client->get_statistics();
+  const uint64_t missed_count = statistics.expected_packets[0] - statistics.delivered_packets[0];
+  EXPECT_LE(missed_count, 20);
+  report_expected_failure(missed_count < 20, "K960: an SDK's quality lacks what its TURN peer lost before the relay");
+}
+
 INSTANTIATE_TEST_SUITE_P(PeerPrimaries, TurnSdkPeerTest, testing::Values(1, 2));
+
+// The first client is 100 ms from its relay, and has answered checks of the second.
+class TurnDistantClientTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    mesh_.link_filter = [&](auto& datagram) {
+      if (datagram.destination == distant_.address) datagram.arrival_time += kAccessDelay - MemoryMesh::kDelay;
+      return true;
+    };
+    for (uint8_t transaction = 1; transaction <= 3; ++transaction) answer_check(transaction, kAccessDelay);
+  }
+
+  void answer_check(uint8_t transaction, Duration uplink_delay) {
+    const StunMessage check{.transaction_id = {transaction}, .username = "own:peer"};
+    near_.send_channel_data(encode_stun(check));
+    mesh_.run_for(2 * MemoryMesh::kDelay + kAccessDelay + uplink_delay - MemoryMesh::kDelay);
+    distant_.send_channel_data(encode_stun(check.make_response()));
+    mesh_.run_for(1s);
+  }
+
+  static constexpr Duration kAccessDelay = 100ms;
+
+  TurnMesh mesh_{"ab"};
+  const std::pair<TurnTestClient&, TurnTestClient&> clients_ = mesh_.add_turn_call(5);
+  TurnTestClient& distant_ = clients_.first;
+  TurnTestClient& near_ = clients_.second;
+};
+
+TEST_F(TurnDistantClientTest, NoPacketIsLateAndTheRecordsCountTheDiscardedOnes) {
+  mesh_.pause_relay(1, 350ms);
+  send_media(mesh_, {&near_}, 1s);
+  mesh_.pause_relay(2, 350ms);
+  for (int step = 0; step < 50; ++step) {
+    // As if it had crossed the client's link.
+    const Instant send_time = mesh_.get_time() + MemoryMesh::kDelay - kAccessDelay;
+    distant_.send_channel_data(make_rtp_packet(TurnMesh::kAudioType, get_number(send_time)));
+    mesh_.run_for(20ms);
+  }
+  for (TurnTestClient* client : {&distant_, &near_}) EXPECT_GE(count_packets({client}), 45);
+  mesh_.link_filter = [](const auto&) { return true; };
+  ASSERT_EQ(distant_.refresh_allocation(0), kNone);
+  const ReceptionCounts counts = mesh_.get_relay(1).build_load_report().ended_calls.at(0).counts;
+  EXPECT_EQ(counts.on_time_packets[0], distant_.deliveries.size());
+}
+
+TEST_F(TurnDistantClientTest, QueueOnItsUplinkDiscardsNoPacketOfItsDownlink) {
+  for (uint8_t transaction = 4; transaction <= 9; ++transaction) answer_check(transaction, 800ms);
+  send_media(mesh_, {&near_}, 1s);
+  EXPECT_EQ(count_packets({&distant_}), 50);
+}
 
 TEST(TurnVoiceCallTest, BurstOfChecksDisplacesNoRtcp) {
   TurnMesh mesh("ab");

@@ -37,6 +37,24 @@ TEST(TurnKnownIssue, VanishedClientsWithoutIceCountAsConnectedUntilTheirAllocati
   EXPECT_EQ(mesh.get_relay(1).get_status().primary_caller_count, 0);
 }
 
+// A WebRTC decoder shows nothing while the ramp of the new path sheds a part of the stream.
+TEST(TurnKnownIssue, VideoStaysIncompleteAfterACut) {
+  TurnMesh mesh("abc");
+  auto [first, second] = mesh.add_turn_call(5);
+  send_media(mesh, {&first, &second}, 10s, 1000);
+  mesh.link_filter = [&](const auto& datagram) {
+    return std::minmax(datagram.source, datagram.destination) != std::minmax(mesh.get_address(1), mesh.get_address(2));
+  };
+  Duration incomplete_duration{};
+  for (Duration elapsed = 200ms; elapsed <= 6s; elapsed += 200ms) {
+    second.deliveries.clear();
+    send_media(mesh, {&first, &second}, 200ms, 1000);
+    if (count_packets({&second}, TurnMesh::kVideoType) < 19) incomplete_duration = elapsed;
+  }
+  EXPECT_LE(incomplete_duration, 1s);
+  report_expected_failure(incomplete_duration > 500ms, "a TURN client's video freezes after the cut of a trunk");
+}
+
 TEST(TurnKnownIssue, PayloadAboveOneDatagramIsDropped) {
   TurnMesh mesh("ab");
   auto [first, second] = mesh.add_turn_call(5);

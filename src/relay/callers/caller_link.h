@@ -43,8 +43,12 @@ class CallerLink : public Connection {
   virtual bool send_compressed_packet(Packet& packet, const MessageOptions& options);
   // Only a local link is asked. It returns true if it has taken a packet for the caller that the session must not send.
   virtual bool intercept_packet(const Packet& /*packet*/) { return false; }
+  // True only for a local link that serves its caller, if packet is sealed for it.
+  virtual bool is_recipient(const Packet& /*packet*/) { return false; }
   AccessPolicy& get_policy() const { return static_cast<AccessPolicy&>(link_.get_policy()); }
   Duration get_silence_duration() const;
+  // IP bytes to the caller.
+  uint64_t get_sent_bytes() const { return link_.get_statistics().sent_bytes + local_sent_bytes_; }
   // False after a long silence on a suspect link. Packets then go to the caller's other relays.
   bool is_answering() const { return !link_.is_suspect() || get_silence_duration() <= kDeliveryTimeout; }
 
@@ -56,6 +60,10 @@ class CallerLink : public Connection {
 
   // A local link's client has not answered its takeover, so the control nodes learn neither of it nor of its status.
   bool is_unconfirmed_ = false;
+  // A local link does not know yet whether its client is degraded.
+  bool is_status_pending_ = false;
+  // What the front of a local link has sent to its client.
+  uint64_t local_sent_bytes_ = 0;
 
  private:
   friend class CallerSession;

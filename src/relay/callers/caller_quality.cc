@@ -62,7 +62,7 @@ void CallerSession::record_heartbeat(bool starts_span) {
     reported_degradation_.reset();
   }
   recorder_->record_state(time, get_details());
-  if (selected_link_->is_unconfirmed_) return;
+  if (selected_link_->is_unconfirmed_ || (selected_link_->is_status_pending_ && !is_degraded())) return;
   if (held_status_time_ != kNever && !heartbeat_.reaches_peer && time - held_status_time_ < kMaxStatusHold) return;
   release_held_status();
   if (reported_degradation_ != is_degraded() && worker_.now >= status_report_time_ + kMinStatusChangeInterval)
@@ -149,7 +149,7 @@ CallerDetails CallerSession::get_details() const {
   // TCP hides the network's loss, and a datagram that waits for its window only seems lost.
   const bool uses_tls = selected_link_->get_link().get_path().transport != Transport::kUdp;
   uint64_t downlink_bytes = closed_link_bytes_;
-  for (const CallerLink* link : links_) downlink_bytes += link->get_link().get_statistics().sent_bytes;
+  for (const CallerLink* link : links_) downlink_bytes += link->get_sent_bytes();
   return {.participant = grant_.participant,
           .primary = is_primary(),
           .degraded = is_degraded(),

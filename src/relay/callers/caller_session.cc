@@ -41,7 +41,7 @@ void CallerSession::remove_link(CallerLink& link) {
     remove_from_participant();
   }
   std::erase(links_, &link);
-  closed_link_bytes_ += link.get_link().get_statistics().sent_bytes;
+  closed_link_bytes_ += link.get_sent_bytes();
   selected_link_ = nullptr;
   if (!links_.empty()) select_links();
 }

@@ -46,6 +46,8 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   bool has_unannounced_limit() const;
   void announce_cpu_limit() { update_service(apply_cpu_state(service_)); }
   void end_call();
+  // The next heartbeat then reports the status, whether or not it has changed.
+  void forget_reported_status() { reported_degradation_.reset(); }
 
   InstanceId get_instance_id() const { return rank_.id; }
   const CallerLink& get_selected_link() const { return *selected_link_; }
@@ -122,6 +124,7 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   // caller_uplink.cc
   bool may_send_while_not_current(Stream stream) const;
   // Returns the route delay beyond which this flow's packets are late.
+  void select_local_egress(Packet& packet) const;
   Duration update_route_budget(const PacketHeader& header);
   void echo_probe(CallerLink& link, const Packet& packet);
 

@@ -1,5 +1,6 @@
 // Polices the packets of a caller, and hands them to the forwarder.
 #include "relay/callers/caller_session.h"
+#include "relay/callers/caller_table.h"
 #include "relay/forwarder.h"
 #include "relay/worker_context.h"
 
@@ -52,11 +53,22 @@ void CallerSession::handle_packet(CallerLink& link, Packet& packet) {
   const bool is_probe = header.is_duplicate && is_primary() && header.alternates.front() != peer_relays_.front();
   if (is_primary()) header.is_duplicate = is_probe;
   if (!is_probe) peer_relays_ = header.alternates;
+  if (header.stream < Stream::kReport && !link.is_local()) select_local_egress(packet);
   const PathChoice result = parts_.forwarder.route_from_caller(
       packet, !is_primary(), heartbeat_.avoided_relay.value_or(kNoRelay), update_route_budget(header));
   // Audio and reports keep flowing while video is shed, so the state follows them.
   if (is_video_packet || header.stream == Stream::kData || is_probe) return;
   record_route(result);
+}
+
+// An SDK seals for a TURN peer's new instance before it changes the egress. The former relay could not pass the packet
+// back to its ingress.
+void CallerSession::select_local_egress(Packet& packet) const {
+  AttachmentList& egresses = packet.header.alternates;
+  const auto self = std::ranges::find(egresses, worker_.shared.config.self.id);
+  if (self == egresses.begin() || self == egresses.end()) return;
+  const CallerSession* peer = parts_.callers.find_session(grant_.call_id, grant_.participant ^ 1);
+  if (peer != nullptr && peer->selected_link_->is_recipient(packet)) std::rotate(egresses.begin(), self, self + 1);
 }
 
 // The budget follows audio and reports, which do not wait behind video.

@@ -3,6 +3,22 @@
 #include "turn/request_handler.h"
 
 namespace wovenline {
+namespace {
+
+ByteVector make_channel_data(Bytes payload, uint16_t number) {
+  ByteVector message(kChannelHeaderSize + payload.size());
+  write_channel_data(number, payload, false, message);
+  return message;
+}
+
+void hand_off_message(const TurnTestClient& client, Instant arrival_time, Bytes message) {
+  const NetworkPath path{client.address};
+  HandoffBatch messages;
+  messages.append_record(&path, encode_time_prefix(arrival_time), message);
+  client.mesh.get_server(client.relay).receive_stream_messages(messages);
+}
+
+}  // namespace
 
 void TurnTestClient::send_bytes(Bytes bytes) const { mesh.inject_datagram(address, mesh.get_address(relay), bytes); }
 
@@ -55,17 +71,14 @@ void TurnTestClient::send_indication(const SocketAddress& peer, const ByteVector
 }
 
 void TurnTestClient::send_channel_data(Bytes payload, uint16_t number) const {
-  ByteVector message(kChannelHeaderSize + payload.size());
-  write_channel_data(number, payload, false, message);
-  send_bytes(message);
+  send_bytes(make_channel_data(payload, number));
 }
 
-void TurnTestClient::report_stream_end() const {
-  const NetworkPath path{address};
-  HandoffBatch messages;
-  messages.append_record(&path, encode_time_prefix(kNever), kTurnEndMarker);
-  mesh.get_server(relay).receive_stream_messages(messages);
+void TurnTestClient::queue_channel_data(Bytes payload) const {
+  hand_off_message(*this, mesh.get_time(), make_channel_data(payload, 0x4000));
 }
+
+void TurnTestClient::report_stream_end() const { hand_off_message(*this, kNever, kTurnEndMarker); }
 
 TurnMesh::TurnMesh(std::string_view regions, size_t worker_count)
     : MemoryMesh(make_configs(*this, regions, worker_count)) {

@@ -29,6 +29,8 @@ struct TurnTestClient {
   StunError refresh_allocation(std::optional<uint32_t> lifetime_s = std::nullopt);
   void send_indication(const SocketAddress& peer, const ByteVector& payload) const;
   void send_channel_data(Bytes payload, uint16_t number = 0x4000) const;
+  // A paused relay reads it later, with the present time as that of its arrival.
+  void queue_channel_data(Bytes payload) const;
   // Tells the relay's TurnServer what its driver does when a TCP connection is closed or reset.
   void report_stream_end() const;
 
