@@ -21,7 +21,7 @@ Simulated, before and after K1000 to K1003.
 | Faults | Cases | Before | After |
 |---|---|---|---|
 | Standstills and suspensions of relays and callers: false bounds | 100,000 from seed 2000000 before, and from 6000000 after | 10, of which 1 is of these kinds | 5, all of these kinds |
-| False kernels too: false bounds | 4,000 from 300000 | 34 | 20 |
+| False kernels too: false bounds | 4,000 from 300000 | 34 | 20, and 15 with [K1005](K1005-wide-report-ends-a-baseline.md) |
 | True clocks: false bounds; cases that end without credit | 4,000 from 300000 | 0; 53 | 0; 62 |
 
 Seeds 6010705, 6059476, 6084775 and 6088861 are of the first kind. In 6097179 the sender's uplink grew by about the error of its suspension, which is the second. These five were classified by their histories. The cases with false kernels are those of [K716](K716-false-kernels-on-an-asymmetric-trunk.md), and are not all shown to be undecidable.

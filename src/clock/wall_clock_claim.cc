@@ -12,6 +12,8 @@ constexpr Duration kDelayTolerance = 5ms;
 constexpr Duration kUsualWallClockError = 5ms;
 // Wall clocks that are this close to a baseline have reproduced it.
 constexpr Duration kBaselineTolerance = 2ms;
+// Of two kernels with chrony's default polling. A wider report may cover a true and a false time.
+constexpr Duration kMaxKernelError = 35ms;
 constexpr size_t kMinDistanceCount = 5;
 constexpr size_t kMinRepeatCount = 3;
 
@@ -116,9 +118,11 @@ void WallClockClaim::add_standstill(Instant now, Duration distance) {
 }
 
 void WallClockClaim::end_confirmed_baseline(Instant now) {
-  if (confirmed_offset_ && last_report_ &&
-      last_report_->get_offset_at(now).overlaps(confirmed_offset_->get_offset_at(now)))
-    baseline_.reset();
+  if (confirmed_offset_ && last_report_) {
+    const OffsetInterval confirmed = confirmed_offset_->get_offset_at(now);
+    const OffsetInterval reported = last_report_->get_offset_at(now);
+    if (reported.overlaps(confirmed) && is_narrower(reported, confirmed.widen_by(kMaxKernelError))) baseline_.reset();
+  }
   confirmed_offset_.reset();
 }
 

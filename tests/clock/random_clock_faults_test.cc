@@ -335,6 +335,11 @@ TEST(RandomClockFaultTest, OppositeMovesOfTheSendersClockGiveNoFalseBound) {
   expect_no_false_bound({2'093'603, 3'042'443, 3'060'429, 3'092'547, 4'016'218}, Fault::kRelayStandstill);
 }
 
+// A report that covers a true and a false time matches a baseline, and a route change then imitates a standstill.
+TEST(RandomClockFaultTest, WideReportDoesNotEndABaseline) {
+  expect_no_false_bound({300'104, 301'047, 301'252, 302'259, 302'742}, Fault::kFalseReboot);
+}
+
 // One case of each kind that undecidable_test.cc shows to have the timestamps of true clocks.
 TEST(RandomClockFaultTest, UndecidableSeedsHaveAFalseBoundOfUnder40Milliseconds) {
   for (const uint64_t seed : {1'012'440, 2'097'964}) {
