@@ -38,7 +38,11 @@ void SilentRouteLog::remove_redundant_entry() {
 
 void SilentRouteLog::record_answer(const Route& route) {
   for (Entry& entry : entries_) {
+    const size_t suspect_count = entry.suspects.size();
     for (const RelayId relay : route) entry.suspects.remove_element(relay);
+    // The relay that answers may have recovered, so the others are named only after a further silent probe.
+    if (entry.suspects.size() < suspect_count && entry.probe_time - entry.first_time > kClearingTime)
+      entry.first_time = kNever;
   }
   std::erase_if(entries_, [](const Entry& entry) { return entry.suspects.empty(); });
 }
@@ -55,7 +59,8 @@ std::vector<Route> SilentRouteLog::take_due_probes(Instant now,
                                                    const std::function<std::optional<Route>(RelayId)>& find_route) {
   std::vector<Route> routes;
   for (Entry& entry : entries_) {
-    if (now - entry.probe_time < kProbeInterval) continue;
+    if (now - entry.probe_time < kProbeInterval && entry.first_time != kNever) continue;
+    entry.first_time = std::min(entry.first_time, now);
     entry.probe_time = now;
     const RelayId suspect = entry.suspects.back();
     // The route that was silent is preferred, because a relay may answer its own probes and still forward none.

@@ -21,6 +21,19 @@ TEST(SilentRouteLogTest, AnswersOnOtherRoutesClearTheirRelays) {
   EXPECT_THAT(log.collect_suspect_groups(kStartTime + 2s), IsEmpty());
 }
 
+// Relay 2 is the only way to relay 3, and has just begun to forward again.
+TEST(SilentRouteLogTest, LateAnswerOfOneSuspectAccusesTheOtherOnlyAfterANewProbe) {
+  const auto find_route = [](RelayId relay) { return std::optional(Route{1, relay}); };
+  SilentRouteLog log;
+  log.record_silence(kStartTime, {1, 2, 3}, 5s);
+  log.record_silence(kStartTime + 20s, {1, 2, 3}, 25s);
+  log.record_answer({1, 2});
+  EXPECT_THAT(log.collect_suspect_groups(kStartTime + 21s), IsEmpty());
+  EXPECT_THAT(log.take_due_probes(kStartTime + 21s, find_route), ElementsAre(Route{1, 2, 3}));
+  EXPECT_THAT(log.collect_suspect_groups(kStartTime + 21500ms), IsEmpty());
+  EXPECT_THAT(log.collect_suspect_groups(kStartTime + 23s), ElementsAre(Route{3}));
+}
+
 TEST(SilentRouteLogTest, ShortAndExplainedSilencesNameNoRelay) {
   SilentRouteLog log;
   log.record_silence(kStartTime, {1, 2}, 1s);
