@@ -212,6 +212,7 @@ Instant ReceptionMonitor::get_shared_set_up_end_time() const {
 void ReceptionMonitor::record_delivery(Instant now, const MediaPacketInfo& packet) {
   const PacketIndex index = find_or_add_counters(packet.instance_id).record_delivery(packet.layer, packet.sequence);
   if (packet.instance_id != instances_.back().id) return;
+  delivered_index_ = index;
   if (packet.layer != Layer::kAudio) {
     decoder_.record_delivery(packet.send_time, packet.layer, index, packet.flags);
     // This bounds the waiting packets of a receiver that requests no key frames.
@@ -230,8 +231,11 @@ void ReceptionMonitor::record_delivery(Instant now, const MediaPacketInfo& packe
 
 void ReceptionMonitor::revoke_delivery(const MediaPacketInfo& packet) {
   find_or_add_counters(packet.instance_id).revoke_delivery(packet.layer);
-  if (packet.layer == Layer::kAudio)
+  if (packet.layer == Layer::kAudio) {
     missing_audio_.restore_packet({delivered_audio_index_, packet.send_time, packet.send_time});
+  } else if (packet.instance_id == instances_.back().id) {
+    decoder_.revoke_delivery(packet.send_time, packet.layer, delivered_index_);
+  }
 }
 
 double ReceptionMonitor::get_max_loss_count(Instant now) const {

@@ -122,6 +122,8 @@ class ReceptionMonitor {
 
   AudioLossWindow missing_audio_;
   std::optional<PacketIndex> delivered_audio_index_;
+  // Of the current instance's last delivery, in any layer.
+  PacketIndex delivered_index_ = 0;
   // The first contact or the first audio took most of this caller's own set-up time.
   bool has_slow_set_up_ = false;
   Instant peer_restart_time_ = kDistantPast;

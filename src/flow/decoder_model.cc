@@ -33,6 +33,14 @@ void DecoderModel::record_delivery(Instant send_time, Layer layer, PacketIndex i
   }
 }
 
+void DecoderModel::revoke_delivery(Instant send_time, Layer layer, PacketIndex index) {
+  LayerState& state = layers_[to_index(layer)];
+  const auto is_revoked = [&](const DeliveredPacket& packet) { return packet.index == index; };
+  if (std::erase_if(state.waiting_packets, is_revoked) > 0 || !state.next_index) return;
+  if (send_time >= state.request_time || state.is_decodable) state.next_request_time = send_time;
+  skip_gap(state, *state.next_index, send_time);
+}
+
 void DecoderModel::decode_packet(size_t layer_index, const DeliveredPacket& packet) {
   LayerState& state = layers_[layer_index];
   state.next_index = packet.index + 1;

@@ -18,6 +18,8 @@ struct FrameFlags {
 class DecoderModel {
  public:
   void record_delivery(Instant send_time, Layer layer, PacketIndex index, FrameFlags flags);
+  // The packet of the last record_delivery has missed its deadline after all.
+  void revoke_delivery(Instant send_time, Layer layer, PacketIndex index);
   // counters include report.
   void record_sender_report(Instant send_time, const PeerReport& report, const ReceptionCounters& counters);
   // No video was due after end_time.

@@ -122,6 +122,33 @@ TEST(KeyFrameDetectorTest, SmallKeyFrameIsExpectedToBeMissedWithoutARequest) {
                           "K258: an unmarked key frame of twice the mean size is missed unless it was requested");
 }
 
+// K1028. The application's thread was stalled between the library's two checks of the deadline.
+TEST_P(VideoFreezeTest, PacketThatIsDiscardedAtTheHandoffIsALoss) {
+  const ByteVector payload(400);
+  sender.client->send_frame(mesh.get_time(), Layer::kVideo0, std::vector<Bytes>(2, payload));
+  const auto pop_video = [&] {
+    const std::optional<ReceivedPacket> packet = receiver.client->pop_packet(mesh.get_time());
+    return packet && packet->layer == Layer::kVideo0;
+  };
+  // MemoryMesh would pop the packets itself.
+  std::vector<MemoryMesh::Datagram> datagrams;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    if (datagram.destination == receiver.address) datagrams.push_back(datagram);
+    return datagram.destination != receiver.address;
+  };
+  mesh.run_for(40ms);
+  mesh.filter = [](const MemoryMesh::Datagram&) { return true; };
+  for (MemoryMesh::Datagram& datagram : datagrams)
+    receiver.client->receive_datagram(mesh.get_time(), {.remote = datagram.source}, datagram.bytes);
+  for (int count = 0; !pop_video(); ++count) ASSERT_LT(count, 10);
+  receiver.client->discard_popped_packet();
+  send_frames(1s);
+  EXPECT_EQ(count_requests(), 1);
+  send_key_frame();
+  send_frames(1s);
+  EXPECT_EQ(close_receiver().video_freeze_count, 1);
+}
+
 TEST_P(VideoFreezeTest, LossOfTheLastFrameCausesOneRequest) {
   lose_frame();
   mesh.run_for(1500ms);
