@@ -4,8 +4,10 @@
 
 **Cause.** The first reports after a silence still say `unreachable`. They were read as `degraded`, because the peer has missed the audio of that time, even if there was none.
 
-**Fix.** A caller that has offered no audio for 6 s stays `unreachable` until the peer hears it.
+**Fix.** The caller stays `unreachable` until the peer hears it, and is `degraded` only by the peer's verdict.
 
-**Cost.** None measured.
+**What failed.** The first version did so only for a muted caller. The same check then found `degraded` for 50 and 234 ms in callers that had been suspended themselves, and resumed with audio.
 
-**Test.** `ResumedPeerTest.DoesNotDegradeACallWithoutAudio`, which failed without the fix.
+**Cost.** After an outage, `degraded` can follow `unreachable` a round trip later.
+
+**Tests.** `ResumedPeerTest.DoesNotDegradeACallWithoutAudio` and `ResumedCallerTest`, which failed without the fix.

@@ -13,4 +13,4 @@ so no fix exists. `no_route` is true in both, whereas `call_ended` would end a l
 `HangUpTest.DoesNotEndACallThatIsOpenedAgainInAnUnreachableRegion` its counterpart.
 
 **A related case.** An instance that is offline from its opening to its close cannot know whether its peer has joined, or which layers it sends. It counts no expected packet.
-A model-run check of a recorded mesh flagged that once in 600 closed instances. An estimate would be as false for a callee that declines offline.
+A model-run check of a recorded mesh flagged that in 2 of 8 runs. An estimate would be as false for a callee that declines offline.

@@ -28,9 +28,17 @@ If another process opened the ticket just before this one closed, the hang-up wa
 
 The peer keeps its status in that time, so an ordinary hang-up gives no `peer_silent` and no event. It sends no message segment, so an unsent message still gets `NOT_DELIVERED` or goes to the successor.
 
-**Cost.** `call_ended` comes that much later: 33 ms at a round trip of 10 ms, and 210 ms at 80 ms.
+A model-run test of that fix still got `call_ended` in 36 of 40 calls of three kinds, on real processes. Its script now gets none in 64.
 
-**Test.** `HangUpBesideSuccessorTest`, whose four cases with a successor failed without the fix.
+| Kind | Cause | Fix |
+|---|---|---|
+| With `max_access_asymmetry_ms` | The report's round trip is less what that bound saves. | A closing report has the whole one. |
+| Muted | The successor's first report waited up to 25 ms for a maintenance. | An instance with a predecessor sends it as soon as it can. |
+| A round trip of 4 to 10 ms | The links' timers vary the arrival by more than the hold. | The hold is at least 50 ms. |
+
+**Cost.** `call_ended` comes that much later: 50 ms on a fast link, and 210 ms at a round trip of 80 ms.
+
+**Test.** `HangUpBesideSuccessorTest`, whose cases with a successor failed without the respective fix.
 
 **What remains.** A successor that is slower than the closing instance, dials over TLS, or is offline. Until its first datagram arrives, every node has the same input as in an ordinary hang-up, so any hold only moves the bound
 (the expected failure `HangUpTest.IsExpectedToBeReportedIfAnotherProcessHasJustOpenedTheCall`). A TURN client's session has no hold, but its `call_ended` reaches no application.

@@ -21,9 +21,11 @@ After a sender's first pause, its losses in a silence counted as spread, as they
 
 **Fix.** The receiver cannot know when the missing packets were sent, so the sender tells it. For 3 s after an outage, its reports list its last two pauses of at least 5 s (`AudioPauseLog`), and windows that lie within one are withdrawn.
 
+A model-run test of that fix got 6 bad windows if the sender hung up as it returned, so a closing report lists them too. Its script now gets 1.
+
 A running total of the paused time was rejected on paper. It would be in every report, and does not tell one long pause from many short ones, which leave every window bad.
 
-**Cost.** Up to about 25 bytes in a dozen reports after an outage, and only from a sender that has had such a pause.
+**Cost.** Up to about 25 bytes in a dozen reports after an outage and in the closing ones, and only from a sender that has had such a pause.
 
 **Tests.** `PausingSenderTest`. Its cases of a suspension and of mutes failed without the fix.
 

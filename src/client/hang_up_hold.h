@@ -21,7 +21,7 @@ class HangUpHold {
                       bool may_be_withdrawn = false) {
     const Duration opening_time =
         std::chrono::ceil<Duration>(kOpeningRoundTripCount * round_trip_time) + kOpeningMargin;
-    const Duration hold = delay <= kDeliveryDeadline ? std::min(opening_time, kMaxOpeningHold)
+    const Duration hold = delay <= kDeliveryDeadline ? std::clamp(opening_time, kMinOpeningHold, kMaxOpeningHold)
                                                      : std::min(delay + kHandshakeTime, kMaxHold);
     release_time_ = std::min(release_time_, std::min(close_time, now - delay) + delay + hold);
     verification_time_ = std::min(verification_time_, may_be_withdrawn ? now + kVerificationTime : now);
@@ -37,9 +37,11 @@ class HangUpHold {
   Instant get_close_time() const { return close_time_; }
 
  private:
-  // From an opening over UDP to its first report, which follows a heartbeat's answer and a maintenance.
+  // From an opening over UDP to its first report, which follows a heartbeat's answer, takes two.
   static constexpr double kOpeningRoundTripCount = 2.5;
   static constexpr Duration kOpeningMargin = 8ms;
+  // On a fast link, the timers of the links decide when that report arrives.
+  static constexpr Duration kMinOpeningHold = 50ms;
   // Below the silence that makes the call unreachable.
   static constexpr Duration kMaxOpeningHold = 600ms;
   static constexpr Duration kHandshakeTime = 150ms;

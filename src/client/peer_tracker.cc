@@ -124,12 +124,11 @@ bool PeerTracker::is_report_fresh() const { return context_.now - report_arrival
 
 bool PeerTracker::is_report_settling() const { return report_arrival_time_ - first_arrival_time_ < kSettlingTime; }
 
-Reception PeerTracker::get_peer_reception(bool is_muted) const {
+Reception PeerTracker::get_peer_reception() const {
   if (is_report_settling() && !shows_restart(report_)) {
-    // An instance of the peer that was heard before the silence has missed that much audio.
+    // Only an instance of the peer that was heard before the silence can have missed audio in it.
     const bool has_resumed = report_epoch_time_ < first_arrival_time_;
-    if (!has_resumed) return Reception::kGood;
-    return std::min(report_.reception, is_muted ? Reception::kUnreachable : Reception::kDegraded);
+    return has_resumed ? std::min(report_.reception, Reception::kUnreachable) : Reception::kGood;
   }
   if (context_.now - peer_silence_start_time_ >= kPeerSilenceTimeout) return Reception::kUnreachable;
   const bool has_just_restarted =

@@ -42,8 +42,8 @@ class PeerTracker {
   bool has_unheard_close() const { return close_location_time_ && !has_received_from_peer(); }
   // Whether the relays report another instance that was in the call after the close that they report.
   bool is_close_superseded() const { return close_location_time_ && presence_time_.is_after(*close_location_time_); }
-  // The peer's view of this caller, once it has had time to hear it. With is_muted, it has missed no audio.
-  Reception get_peer_reception(bool is_muted) const;
+  // The peer's view of this caller, once it has had time to hear it.
+  Reception get_peer_reception() const;
   // What the peer lacks of this caller's audio; null unless a fresh report says so.
   const AudioWindow* get_reported_loss() const;
 

@@ -57,9 +57,13 @@ PeerReport ReportSender::build_report() const {
   report.declined_layer_mask = declined_layers_.to_ulong();
   report.key_frame_counters = key_frame_counters_;
   router_.fill_report(report);
-  if (context_.now - outage_time_ < kPauseListingTime && peer_.is_report_fresh() && !report.closed &&
-      report.receipts.size() <= kMaxReceiptCountWithPauses)
+  const bool follows_outage = context_.now - outage_time_ < kPauseListingTime && peer_.is_report_fresh();
+  if ((follows_outage || report.closed) && report.receipts.size() <= kMaxReceiptCountWithPauses)
     report.audio_pauses = media_.list_audio_pauses();
+  if (const RelayConnection* primary = attachments_.get_primary(); primary != nullptr && report.closed) {
+    const Duration round_trip_time = primary->get_policy().get_base_round_trip_time();
+    if (round_trip_time > report.access_round_trip_time) report.close_round_trip_time = round_trip_time;
+  }
   return report;
 }
 

@@ -83,7 +83,7 @@ bool StatusMonitor::is_send_path_too_slow(const AccessView& access) const {
 
 StatusMonitor::StatusWithReason StatusMonitor::compute_status(const AccessView& access) const {
   if (access.is_ticket_rejected) return {CallStatus::kUnreachable, StatusReason::kTicketExpired};
-  const Reception worst = std::max(reception_, peer_.get_peer_reception(access.is_muted));
+  const Reception worst = std::max(reception_, peer_.get_peer_reception());
   if (worst == Reception::kGood) {
     return {peer_.has_received_from_peer() ? CallStatus::kConnected : CallStatus::kConnecting, StatusReason::kNone};
   }

@@ -14,8 +14,6 @@ struct AccessView {
   Duration uplink_cost{};
   // When the application last offered audio.
   Instant audio_offer_time = kDistantPast;
-  // It has offered none whose loss could still degrade the call.
-  bool is_muted = false;
 };
 
 class StatusMonitor {

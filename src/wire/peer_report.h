@@ -130,25 +130,28 @@ struct PeerReport {
   bool is_handover = false;
   // With closed: the time from the close to this report.
   Duration close_age{};
+  // With closed: the whole round trip of the access link, if that exceeds access_round_trip_time.
+  Duration close_round_trip_time{};
   // Each request increments its layer's counter.
   std::array<uint8_t, kLayerCount> key_frame_counters{};
   // The time since this caller's process joined the call, in kUptimeUnit, rounded up. It saturates at UINT8_MAX.
   uint8_t uptime = UINT8_MAX;
   // Set while the peer's audio has stopped arriving, or much of it is missing.
   std::optional<AudioWindow> audio_loss;
-  // Just after an outage, the newest pauses of at least 5 s, oldest first. The peer has no other evidence of them.
+  // With closed, or just after an outage: the newest pauses of at least 5 s, oldest first. The peer has no other
+  // evidence of them.
   AudioPauseList audio_pauses;
 
   auto tie_fields() {
-    return std::tuple(field<1>(relays), field<2>(receipts), field<3>(reception), field<4>(peer_silent),
-                      field<5>(closed), field<6>(path_too_slow), field<7>(call_shed), field<8>(access_state),
-                      field<9>(key_frame_source), field<10>(egresses), field<11>(downlink_video_limit),
-                      field<12>(rates_kbit_s), field<13, AsMilliseconds>(access_round_trip_time),
-                      field<14>(sent_counts), field<15>(key_frame_counters), field<16>(uptime),
-                      field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask), field<30>(clock_uncertain),
-                      field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
-                      field<19>(is_route_narrow), field<24>(downlink_audio_limit), field<20>(follows_target),
-                      field<31>(is_handover), field<21>(audio_pauses));
+    return std::tuple(
+        field<1>(relays), field<2>(receipts), field<3>(reception), field<4>(peer_silent), field<5>(closed),
+        field<6>(path_too_slow), field<7>(call_shed), field<8>(access_state), field<9>(key_frame_source),
+        field<10>(egresses), field<11>(downlink_video_limit), field<12>(rates_kbit_s),
+        field<13, AsMilliseconds>(access_round_trip_time), field<14>(sent_counts), field<15>(key_frame_counters),
+        field<16>(uptime), field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask),
+        field<30>(clock_uncertain), field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
+        field<19>(is_route_narrow), field<24>(downlink_audio_limit), field<20>(follows_target), field<31>(is_handover),
+        field<21>(audio_pauses), field<22, AsMilliseconds>(close_round_trip_time));
   }
 };
 

@@ -426,6 +426,22 @@ TEST_F(PausingSenderTest, MutesInAnOutageMakeNoWindowBad) {
   EXPECT_EQ(count_bad_windows(), 3);
 }
 
+TEST_F(PausingSenderTest, MuteInAnOutageThatEndsWithTheHangUpMakesNoWindowBad) {
+  send_audio(800ms, 400ms);
+  send_audio(4s, 20ms);
+  set_offline(true);
+  send_audio(1200ms, 20ms);
+  mesh.run_for(30s);
+  mesh.begin_close(call.first);
+  set_offline(false);
+  mesh.run_for(12s);
+  ASSERT_EQ(call.second.client->get_status_reason(), StatusReason::kCallEnded);
+  mesh.close_caller(call.second);
+  mesh.run_for(100ms);
+  EXPECT_THAT(mesh.get_relay(2).build_load_report().ended_calls.back().counts.bad_window_count,
+              testing::AllOf(testing::Ge(1), testing::Le(2)));
+}
+
 TEST_F(PausingSenderTest, EachWindowOfAnOutageWithDtxIsBad) {
   send_audio(800ms, 400ms);
   mesh.run_for(6s);

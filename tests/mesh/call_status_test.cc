@@ -280,6 +280,26 @@ TEST(ResumedPeerTest, DoesNotDegradeACallWithoutAudio) {
   EXPECT_EQ(caller.client->get_status(), CallStatus::kConnected);
 }
 
+TEST(ResumedCallerTest, IsNotDegradedIfItHasSentNothingInItsSuspension) {
+  MemoryMesh mesh{{{}, {}}};
+  const auto [caller, peer] = mesh.add_call(5);
+  peer.payload_sizes = {0, 300};
+  mesh.run_for(3s);
+  std::unique_ptr<Client> suspended_client = std::move(caller.client);
+  mesh.run_for(6s);
+  caller.client = std::move(suspended_client);
+  // The peer's first reports precede its reception of the resumed audio.
+  mesh.filter = [&, address = peer.address, end_time = mesh.get_time() + 200ms](MemoryMesh::Datagram& datagram) {
+    if (datagram.destination == address) datagram.arrival_time = std::max(datagram.arrival_time, end_time);
+    return true;
+  };
+  for (int step = 0; step < 300; ++step) {
+    mesh.run_for(10ms);
+    ASSERT_NE(caller.client->get_status(), CallStatus::kDegraded) << step;
+  }
+  EXPECT_EQ(caller.client->get_status(), CallStatus::kConnected);
+}
+
 TEST(OfflineRestartTest, MutedCallerIsNotConnectedBeforeItIsDegraded) {
   MemoryMesh mesh{{{}, {}}};
   const auto [caller, peer] = mesh.add_call(5);

@@ -653,6 +653,21 @@ TEST_P(HangUpBesideSuccessorTest, IsNotReportedIfAnotherProcessHasJustOpenedTheC
   }
 }
 
+TEST_P(HangUpBesideSuccessorTest, IsNotReportedInAMutedCallWithAnAsymmetryBound) {
+  peer.payload_sizes = {};
+  Ticket ticket = mesh.issue_ticket(5, 0, {1}, {2});
+  ticket.max_access_asymmetry = 2ms;
+  for (int phase_ms = 0; phase_ms < 30; phase_ms += 3) {
+    MemoryMesh::Caller& successor = mesh.add_caller(ticket);
+    successor.payload_sizes = {};
+    mesh.begin_close(*std::exchange(current, &successor));
+    for (int step = 0; step < 3000 + phase_ms; ++step) {
+      mesh.run_for(1ms);
+      ASSERT_NE(peer.client->get_status_reason(), StatusReason::kCallEnded) << phase_ms;
+    }
+  }
+}
+
 // The wait for a successor must not look like a fault, which would give each call an event at its end.
 TEST_P(HangUpBesideSuccessorTest, FollowsConnectedDirectlyWithoutOne) {
   ASSERT_EQ(peer.client->get_status(), CallStatus::kConnected);

@@ -3,6 +3,7 @@
 
 #include "control/participant_quality.h"
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -247,6 +248,41 @@ TEST_F(InstanceOrderTest, SuspendedInstanceReportsItsFinalCountsWhenItResumes) {
     EXPECT_EQ(total.on_time_packets[0], older.deliveries[0].size() + newer.deliveries[0].size());
     EXPECT_TRUE(total.is_final);
   }
+}
+
+// K1027.
+TEST_F(InstanceOrderTest, OutageOfAReplacedInstanceEndsWhenItsSuccessorStarts) {
+  const MemoryMesh::Caller& older = open_ticket();
+  mesh.run_for(4s);
+  mesh.block_address(older.address, 3s);
+  MemoryMesh::Caller& newer = open_ticket();
+  mesh.block_address(older.address, 30s);
+  mesh.run_for(6s);
+  ASSERT_EQ(older.client->get_status_reason(), StatusReason::kReplaced);
+  mesh.close_caller(newer);
+  mesh.run_for(100ms);
+  const ReceptionCounts total = take_total();
+  EXPECT_TRUE(total.is_final);
+  EXPECT_NEAR(total.expected_packets[0] - total.on_time_packets[0], 150, 30);
+  EXPECT_NEAR(total.longest_audio_gap_ms, 3000, 200);
+  EXPECT_LE(total.bad_window_count, 2);
+  EXPECT_EQ(older.client->get_statistics().estimated_packets[0], total.estimated_packets[0]);
+}
+
+TEST_F(InstanceOrderTest, OutageOfAClosedInstanceIsExpectedToOverlapItsSuccessor) {
+  MemoryMesh::Caller& older = open_ticket();
+  mesh.run_for(4s);
+  MemoryMesh::Caller& newer = open_ticket();
+  mesh.block_address(older.address, 6s);
+  mesh.begin_close(older);
+  mesh.run_for(6s);
+  mesh.close_caller(newer);
+  mesh.run_for(100ms);
+  const ReceptionCounts total = take_total();
+  ASSERT_TRUE(total.is_final);
+  EXPECT_LE(total.estimated_packets[0], 300);
+  report_expected_failure(total.estimated_packets[0] > 50,
+                          "K1027: an instance that closes offline counts its successor's time as an outage");
 }
 
 TEST_F(InstanceOrderTest, DeletionOfALiveCallRecordsEveryDelivery) {

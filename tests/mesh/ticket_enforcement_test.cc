@@ -78,6 +78,18 @@ TEST_F(TicketEnforcementTest, LiveCallReattachesAfterItsFirstTicketExpires) {
   EXPECT_EQ(mesh.measure_delivery(first, second, 1s)[0], 1);
 }
 
+// K1026.
+TEST_F(TicketEnforcementTest, OpeningOfARevokedCallNeverHasTicketExpired) {
+  for (RelayId id : {1, 2}) mesh.get_relay(id).apply_control_update({.revoked_calls = {5}});
+  mesh.run_for(100ms);
+  const MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  for (int step = 0; step < 200; ++step) {
+    mesh.run_for(1ms);
+    ASSERT_NE(caller.client->get_status_reason(), StatusReason::kTicketExpired) << step;
+  }
+  EXPECT_EQ(caller.client->get_status_reason(), StatusReason::kCallEnded);
+}
+
 TEST_F(TicketEnforcementTest, RevokedCallEndsAndCannotAttachAgain) {
   auto [first, second] = mesh.add_call(5);
   mesh.run_for(1s);

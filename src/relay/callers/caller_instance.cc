@@ -76,8 +76,8 @@ void CallerSession::replace_if_older(CallerSession& other) {
     return other.send_query(0);
   // This instance may have ended long ago, with its first messages still in this relay's socket.
   if (answered_query_time_ < other.open_time_ || rank_ < other.rank_) return send_query(other.rank_.generation + 1);
-  other.successor_ = rank_;
-  other.send_message(InstanceReplaced{rank_});
+  other.replacement_ = {rank_, static_cast<uint32_t>((start_bounds_.earliest - other.start_bounds_.earliest) / 1ms)};
+  other.send_message(other.replacement_);
   other.await_final_counts(SessionEnd::kReplaced);
 }
 

@@ -75,7 +75,7 @@ void CallerSession::handle_request(CallerLink& link, const CallerHeartbeat& hear
   // Another link may have brought a later one.
   if (heartbeat.uptime_ms >= heartbeat_.uptime_ms) adopt_heartbeat(heartbeat);
   if (state_ != State::kAttached) return;
-  if (is_replaced()) link.send_message(InstanceReplaced{successor_});
+  if (is_replaced()) link.send_message(replacement_);
   answer_heartbeat(link, heartbeat);
   if (heartbeat.grant_version) compare_grant(*heartbeat.grant_version);
 }

@@ -196,13 +196,13 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   void update_reception_start();
   bool may_have_reached_predecessor(const PacketHeader& header);
   bool is_current() const { return participant_->current_session == this; }
-  bool is_replaced() const { return rank_ < successor_; }
+  bool is_replaced() const { return rank_ < replacement_.successor; }
   bool is_candidate() const { return state_ == State::kAttached && !is_replaced(); }
   std::pair<Instant, InstanceId> get_start_order() const { return {start_bounds_.earliest, rank_.id}; }
 
   InstanceRank rank_;
-  // Of the InstanceReplaced that this session has sent.
-  InstanceRank successor_;
+  // The last that this session has sent.
+  InstanceReplaced replacement_;
   StartBounds start_bounds_;
   const Instant open_time_;
   // The send times of the last InstanceQuery, and of the last that was answered.
