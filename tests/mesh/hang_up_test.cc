@@ -690,6 +690,22 @@ TEST_F(HangUpTest, IsExpectedToBeLostIfTheProcessExitsOffline) {
                           "K691: the peer of a process that closes and exits offline keeps peer_silent");
 }
 
+TEST(DeclineTest, IsExpectedToBeSlowIfTheHomeRegionIsUnreachable) {
+  MemoryMesh mesh{{{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}, {}}};
+  const MemoryMesh::Caller& ringing = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3, 4}));
+  mesh.run_for(2s);
+  MemoryMesh::Caller& callee = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}));
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    return datagram.source != callee.address || datagram.destination == mesh.get_address(4);
+  };
+  mesh.begin_close(callee);
+  Duration delay{};
+  for (; ringing.client->get_status_reason() != StatusReason::kCallEnded && delay < 30s; delay += 100ms)
+    mesh.run_for(100ms);
+  EXPECT_LT(delay / 1ms, 16'000);
+  report_expected_failure(delay > 3s, "K1029: a hang-up dials one relay at a time, for 4 s each");
+}
+
 TEST(RecordedRouteTest, OmitsARouteToAnEgressThatReceivesNothing) {
   MemoryMesh mesh{std::vector<RelayConfig>(4)};
   mesh.run_for(3s);
