@@ -233,8 +233,13 @@ void IcePairSelector::remove_allocation(const TurnAllocation& allocation) {
   const auto uses_allocation = [&](const auto& entry) { return entry.pair.allocation == &allocation; };
   std::erase_if(generations_, uses_allocation);
   std::erase_if(transactions_, uses_allocation);
+  const bool had_ice = has_ice() || !allocations_[allocation.relayed_address.port].username.empty();
   allocations_.erase(allocation.relayed_address.port);
   if (data_pair_.allocation == &allocation) data_pair_ = {};
+  // A client without ICE may only listen, and so select no other pair.
+  for (const auto& [relayed_port, state] : allocations_) {
+    if (!had_ice && data_pair_.allocation == nullptr) data_pair_ = state.permitted_pair;
+  }
   sending_pair_ = {};
 }
 

@@ -131,7 +131,7 @@ void ProxyCaller::detach_moved_caller(Instant successor_time, Instant contact_ti
         counts.on_time_packets[index] -= std::min(unconfirmed_counts_[index], counts.on_time_packets[index]);
         counts.estimated_packets[index] += unconfirmed_counts_[index];
       }
-      if (unconfirmed_counts_[0] > 0)
+      if (has_unconfirmed_audio_)
         counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, unreachable_duration / 1ms);
     }
     const Instant end_time =
@@ -214,6 +214,7 @@ Bytes ProxyCaller::pop_payload(ClientSink& sink) {
     const bool is_rtp_audio = packet->layer == Layer::kAudio && is_rtp(packet->payload);
     if (sink.set_deadline(context_.now, packet->latest_handoff_time - get_access_allowance(packet->payload))) {
       if (is_rtp_audio) rtp_losses_.record_delivery(context_.now, packet->payload);
+      has_unconfirmed_audio_ |= is_rtp_audio;
       ++unconfirmed_counts_[to_index(packet->layer)];
       layers_by_type_[get_type_index(packet->payload)] = packet->layer;
       return packet->payload;

@@ -65,7 +65,12 @@ class ProxyCaller final : public CallerLink {
   // If the client had become unreachable, contact_time is when it last was not, and otherwise kNever.
   void detach_moved_caller(Instant successor_time, Instant contact_time);
   // The client is reachable, so the payloads up to now count as delivered.
-  void confirm_deliveries() { unconfirmed_counts_ = {}; }
+  void confirm_deliveries() {
+    unconfirmed_counts_ = {};
+    has_unconfirmed_audio_ = false;
+  }
+  // See RtpLossMeter.
+  void excuse_next_gaps() { rtp_losses_.excuse_next_gaps(); }
   std::optional<RtpDelivery> get_first_audio() const { return rtp_losses_.get_first_delivery(context_.start_time); }
   // delivery is the result of that function at the instance that has started at successor_time.
   void record_successor_audio(const RtpDelivery& delivery, Instant successor_time) {
@@ -140,6 +145,8 @@ class ProxyCaller final : public CallerLink {
   FlowCipher cipher_;
   std::array<uint32_t, kSealedStreamCount> sent_counts_{};
   std::array<uint32_t, kLayerCount> unconfirmed_counts_{};
+  // Some of those payloads are RTP audio. STUN, DTLS and RTCP have that layer too.
+  bool has_unconfirmed_audio_ = false;
   BundleClassifier classifier_;
   VideoShaper shaper_;
   Presence presence_;

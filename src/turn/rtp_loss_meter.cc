@@ -49,6 +49,10 @@ void RtpLossMeter::record_delivery(Instant now, Bytes packet) {
   const std::optional<Gap> gap = stream.find_gap(now, sequence);
   stream.advance_time = now;
   stream.sequence = sequence;
+  if (std::exchange(stream.is_gap_excused, false) && gap) {
+    stream.missing_mask = 0;
+    return;
+  }
   if (!gap) {
     stream.successive_count = advance == 1 ? stream.successive_count + 1 : 0;
     stream.missing_mask = 0;

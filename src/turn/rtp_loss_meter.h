@@ -29,6 +29,10 @@ class RtpLossMeter {
   void record_delivery(Instant now, Bytes packet);
   // Such a packet has reached the relay too late for the client's link.
   void record_discard(Instant now);
+  // The other relay may be delivering the next packets, so the gap before each stream's next one is no loss.
+  void excuse_next_gaps() {
+    for (RtpStream& stream : streams_) stream.is_gap_excused = true;
+  }
   // The first delivery, for an instance that has started at start_time.
   std::optional<RtpDelivery> get_first_delivery(Instant start_time) const;
   // From the last delivery of that stream to one of another instance, which has started at start_time.
@@ -41,6 +45,7 @@ class RtpLossMeter {
     uint32_t ssrc = 0;
     uint16_t sequence = 0;
     uint16_t successive_count = 0;
+    bool is_gap_excused = false;
     // Bit i is set if the packet i before sequence counts as missed.
     uint64_t missing_mask = 0;
     Instant advance_time = kDistantPast;

@@ -44,12 +44,14 @@ struct ServingNotice {
   std::optional<RtpDelivery> first_audio;
   // See IcePairSelector::get_network_cost.
   std::optional<uint16_t> network_cost;
+  // The client has sent data through the sender's instance, and has stopped.
+  bool has_lost_data = false;
 
   auto tie_fields() {
     return std::tuple(field<1>(peer_check), field<2>(requests_takeover), field<3>(is_steered), field<4>(is_stopping),
                       field<5>(kind), field<6>(uptime_ms), field<7>(peer_relays), field<8>(is_client_unreachable),
                       field<9>(former_relay), field<10>(requests_status), field<11>(first_audio),
-                      field<12>(network_cost));
+                      field<12>(network_cost), field<13>(has_lost_data));
   }
 };
 

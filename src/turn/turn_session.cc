@@ -123,6 +123,7 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
   if (!is_stun(payload)) {
     pairs_.record_data({&allocation, peer});
     data_time_ = arrival_time;
+    has_offered_return_ = false;
     if (is_rtp_or_rtcp(payload)) periodic_payload_time_ = now;
     if (is_rtp_or_rtcp(payload) && !is_media) first_rtcp_time_ = std::min(first_rtcp_time_, rtcp_time_ = now);
     if (state_ != State::kServing) enter_state(State::kServing);
@@ -251,6 +252,12 @@ void TurnSession::handle_notice(ServingNotice notice) {
       }
     }
     probe_end_time_ = needs_probes ? worker_.now + kTakeoverTime : kDistantPast;
+  } else if (has_successor() && notice.has_lost_data && worker_.now - data_time_ < kMinStallDuration && !is_replaced_) {
+    needs_reclaim_ = true;
+    request_poll();
+  } else if (!has_successor() && has_lost_data() && !std::exchange(has_offered_return_, true)) {
+    owes_notice_ = true;
+    send_notice();
   } else if ((has_successor() || (!notice.requests_takeover && !notice.is_client_unreachable)) &&
              (!is_client_active || has_only_checks)) {
     next_state_ = State::kStandby;
@@ -292,7 +299,7 @@ void TurnSession::enter_state(State state) {
   // A takeover that the client has not followed leaves it with the sibling too.
   const bool has_moved = state == State::kStandby && (sibling_.is_serving() || is_offer_unused);
   payload_time_ = kDistantPast;
-  has_delivered_ = false;
+  has_delivered_ = has_offered_return_ = needs_reclaim_ = false;
   if (state == State::kStandby) {
     peer_check_.clear();
     ringing_time_ = kNever;
@@ -306,6 +313,22 @@ void TurnSession::enter_state(State state) {
   unreachable_time_ = kNever;
   probe_end_time_ = kDistantPast;
   update_presence();
+}
+
+// Both relays serve while they cannot reach each other, and the client may return to the older instance. The peer
+// follows only the newest.
+void TurnSession::reclaim_client() {
+  ByteVector peer_check = peer_check_;
+  enter_state(State::kStandby);
+  peer_check_ = std::move(peer_check);
+  enter_state(State::kServing);
+  payload_time_ = worker_.now;
+  notice_time_ = kDistantPast;
+  update_presence();
+}
+
+bool TurnSession::has_lost_data() const {
+  return data_time_ > caller_->get_start_time() && worker_.now - data_time_ > kActivityTime;
 }
 
 ProxyCaller::Succession TurnSession::select_succession() {
@@ -328,6 +351,9 @@ void TurnSession::update_state() {
   const Instant now = worker_.now;
   pairs_.handle_timeouts(now);
   if (state_ == State::kServing && sibling_.may_have_taken_over(data_time_, check_time_)) resume_time_ = now;
+  if (state_ != State::kStandby && sibling_.has_relay() && now - data_delivery_time_ > kMinStallDuration &&
+      (sibling_.is_serving() || sibling_.detect_failure()))
+    caller_->excuse_next_gaps();
   if (state_ == State::kStandby) {
     // No packet of the peer arrives if its relay has failed too.
     has_sibling_failed_ = pairs_.is_steered() && sibling_.confirm_failure();
@@ -455,6 +481,7 @@ std::optional<Instant> TurnSession::poll(ClientSink& sink) {
   }
   is_queued_ = false;
   if (next_state_) enter_state(*next_state_);
+  if (needs_reclaim_) reclaim_client();
   if (std::exchange(has_peer_hint_, false)) caller_->introduce_to_peer(grant_.terms.peer_relays);
   const uint64_t start_byte_count = sink.get_byte_count();
   for (Bytes payload; !(payload = caller_->pop_payload(sink)).empty();) deliver_payload(payload, sink);
@@ -595,7 +622,8 @@ ServingNotice TurnSession::make_notice() const {
           .peer_relays = caller_->get_peer_relays(),
           .is_client_unreachable = unreachable_time_ != kNever,
           .first_audio = caller_->get_first_audio(),
-          .network_cost = pairs_.get_network_cost()};
+          .network_cost = pairs_.get_network_cost(),
+          .has_lost_data = has_lost_data()};
 }
 
 }  // namespace wovenline

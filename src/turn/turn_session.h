@@ -59,6 +59,8 @@ class TurnSession final : ProxyCaller::Listener {
   // Returns false if the peer need not get payload, which is STUN.
   bool receive_stun(const IcePair& pair, Bytes payload, Instant arrival_time);
   void enter_state(State state);
+  void reclaim_client();
+  bool has_lost_data() const;
   ProxyCaller::Succession select_succession();
   void detach_moved_caller();
   bool must_end_for_drain() const;
@@ -130,6 +132,9 @@ class TurnSession final : ProxyCaller::Listener {
   size_t next_allocation_index_ = 0;
   // Set inside the relay's packet path, and applied by poll.
   std::optional<State> next_state_;
+  bool needs_reclaim_ = false;
+  // This instance has told an older one of the sibling that the client has stopped sending data here.
+  bool has_offered_return_ = false;
   Instant state_time_;
   bool has_served_ = false;
   // The client has moved with a credential that does not name this relay. The session ends once it is a standby.

@@ -108,6 +108,19 @@ TEST(TurnCall, PayloadAboveOneDatagramIsNotOnTimeInTheRecord) {
   EXPECT_EQ(counts.on_time_packets[1], second.deliveries.size());
 }
 
+TEST(TurnCall, ListenerWithoutIceReceivesOnItsOtherAllocationWhenOneEnds) {
+  TurnMesh mesh("ab");
+  auto [first, second] = mesh.add_turn_call(5);
+  TurnTestClient& newest = mesh.add_client(2, second.credential);
+  ASSERT_EQ(newest.allocate_address(), StunError::kNone);
+  ASSERT_EQ(newest.bind_channel(first.relayed_address), StunError::kNone);
+  send_media(mesh, {&first}, 1s);
+  ASSERT_EQ(count_packets({&second}), 0);
+  newest.report_stream_end();
+  send_media(mesh, {&first}, 1s);
+  EXPECT_GE(count_packets({&second}), 49);
+}
+
 TEST(TurnCall, ClientsWithoutIceThatStopTheirRtcpAreLostAndCanReturn) {
   TurnMesh mesh("ab");
   auto [first, second] = mesh.add_turn_call(5);

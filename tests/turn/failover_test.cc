@@ -292,6 +292,21 @@ TEST_F(TurnAccessCutTest, StandbyTakesOverIfOnlyTheDirectionToTheClientIsCut) {
   EXPECT_GE(count_packets({&standby_}), 200);
 }
 
+TEST_F(TurnAccessCutTest, CutDuringAHoldIsNoAudioGap) {
+  for (int step = 0; step < 5; ++step) {
+    primary_.send_channel_data(make_check("peer:own", ++transaction_));
+    mesh_.run_for(500ms);
+  }
+  mesh_.link_filter = [&](const auto& datagram) {
+    return datagram.source != primary_.address && datagram.destination != primary_.address;
+  };
+  peer_.send_channel_data(peer_check_);
+  mesh_.run_for(1500ms);
+  expect_takeover();
+  mesh_.run_for(3s);
+  EXPECT_LT(take_sessions(1).at(0).counts.longest_audio_gap_ms, 200);
+}
+
 TEST_F(TurnAccessCutTest, CutTowardsTheClientIsFoundWithoutACheckOfThePeer) {
   mesh_.link_filter = [&](const auto& datagram) { return datagram.destination != primary_.address; };
   send_media(mesh_, {&primary_, &peer_}, 800ms);
@@ -930,6 +945,48 @@ TEST_F(TurnFailoverTest, SuccessorRepeatsItsStatusAfterALaterOneOfTheFormerRelay
   ASSERT_TRUE(has_reported_degradation(1));
   EXPECT_THAT(mesh_.get_relay(3).build_load_report().status_changes,
               testing::ElementsAre(testing::Field(&CallerStatusChange::reason, StatusReason::kNone)));
+}
+
+// Both relays serve during the cut, and libwebrtc can return to the old pair, which is still answered.
+TEST_P(TurnSharedRelayTest, ClientThatReturnsDuringAPartitionOfItsRelaysStaysThereWithoutLoss) {
+  uint16_t sequence = 0;
+  const auto send_audio = [&](size_t first_index, size_t second_index, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms, ++sequence) {
+      clients_[0][first_index]->send_channel_data(make_numbered_audio(sequence));
+      clients_[1][second_index]->send_channel_data(make_numbered_audio(sequence));
+      // The pair that is not selected gets checks.
+      if (sequence % 25 == 0) clients_[0][first_index ^ 1]->send_channel_data(make_check("second:first", 1));
+      mesh_.run_for(20ms);
+    }
+  };
+  send_audio(0, 0, 1s);
+  mesh_.link_filter = [&](const auto& datagram) {
+    return std::minmax(datagram.source, datagram.destination) !=
+           std::minmax(mesh_.get_address(1), mesh_.get_address(2));
+  };
+  send_audio(0, 0, 600ms);
+  send_audio(1, 1, 5s);
+  send_audio(0, GetParam() < 50 ? 0 : 1, 3s);
+  mesh_.link_filter = [](const auto&) { return true; };
+  send_audio(0, GetParam() < 50 ? 0 : 1, 15s);
+  for (const auto& clients : clients_) {
+    size_t packet_count = 0;
+    for (TurnTestClient* client : clients) {
+      packet_count += std::ranges::count_if(client->deliveries, [](const auto& delivery) {
+        return is_rtp(delivery.payload) && read_rtp_number(delivery.payload) == 0;
+      });
+    }
+    EXPECT_THAT(packet_count, testing::AllOf(testing::Ge(sequence - 5), testing::Le(sequence)));
+  }
+  for (const auto& clients : clients_) {
+    for (TurnTestClient* client : clients) client->refresh_allocation(0);
+  }
+  for (const RelayId relay : {1, 2}) {
+    for (const CallQuality& record : mesh_.get_relay(relay).build_load_report().ended_calls) {
+      EXPECT_LE(record.counts.expected_packets[0] - record.counts.on_time_packets[0], 25) << relay;
+      EXPECT_LE(record.counts.longest_audio_gap_ms, 500) << relay;
+    }
+  }
 }
 
 TEST_P(TurnSharedRelayTest, PausedRelayReportsOnlyTheOutageBeforeTheTakeover) {
