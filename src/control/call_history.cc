@@ -120,7 +120,8 @@ void CallHistoryTable::add_report(Instant now, const LoadReport& report, const R
                        .arrival_time = now,
                        .is_repeated = change.record_id - report.incarnation < first_new_number});
   }
-  add_openings(now, send_time, report);
+  add_openings(now, send_time, report, report.earlier_openings);
+  add_openings(now, send_time, report, report.active_calls);
   // A relay that has long had the leader's replies has had the revocation of each deleted call.
   if (report.record_range && report.record_range->leader_contact_duration > 2 * kSessionWaitTime) return;
   for (const ActiveCall& call : report.active_calls) {
@@ -129,8 +130,9 @@ void CallHistoryTable::add_report(Instant now, const LoadReport& report, const R
   }
 }
 
-void CallHistoryTable::add_openings(Instant now, Instant send_time, const LoadReport& report) {
-  for (const ActiveCall& call : report.active_calls) {
+void CallHistoryTable::add_openings(Instant now, Instant send_time, const LoadReport& report,
+                                    const std::vector<ActiveCall>& calls) {
+  for (const ActiveCall& call : calls) {
     // Before any change of the new session.
     const Duration age = std::max<Duration>(call.opening_age_ms * 1ms, kLoadReportInterval);
     const Instant time = send_time - age;

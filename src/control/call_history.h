@@ -159,7 +159,7 @@ class CallHistoryTable {
   std::shared_ptr<const CallRecord> find_call_record(CallId call_id, const Ledger& ledger) const;
   Instant resolve_admission_time(Instant min_admission_time) const;
   void sweep_admission_times(const Ledger& ledger);
-  void add_openings(Instant now, Instant send_time, const LoadReport& report);
+  void add_openings(Instant now, Instant send_time, const LoadReport& report, const std::vector<ActiveCall>& calls);
   void take_status_changes(Instant now, const Ledger& ledger, EndedCalls& ended);
   void update_complete_sequence();
   void schedule_check(Instant earliest_time, CallId call_id, Entry& entry);

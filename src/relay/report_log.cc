@@ -21,6 +21,7 @@ const LimitCounter kStatusChangeLimit("pending_status_changes", "the event strea
 void ReportLog::add_report(Instant now, LoadReport report, bool is_exiting) {
   if (start_time_ == kNever) start_time_ = dropped_record_time_ = report_time_ = now;
   is_exiting_ = is_exiting;
+  retain_openings(now);
   slices_[slice_end_++ % kCallSliceCount] = {std::exchange(report_time_, now), std::exchange(report.active_calls, {})};
   for (CallQuality& record : std::exchange(report.ended_calls, {})) {
     record.record_id = report.incarnation + first_record_ + records_.size();
@@ -41,6 +42,22 @@ void ReportLog::add_report(Instant now, LoadReport report, bool is_exiting) {
   newest_report_ = std::move(report);
 }
 
+void ReportLog::retain_openings(Instant now) {
+  const Slice& slice = slices_[slice_end_ % kCallSliceCount];
+  for (Node& node : nodes_) {
+    if (node.next_slice + kCallSliceCount > slice_end_) continue;
+    std::deque<Opening>& openings = node.earlier_openings;
+    for (const ActiveCall& call : slice.active_calls) {
+      if (call.is_opening) openings.push_back({slice.start_time, call});
+    }
+    while (openings.size() > kMaxRecordCountForStatusChanges ||
+           (!openings.empty() && now - openings.front().min_time > kRecordLifetime)) {
+      openings.pop_front();
+      node.sent_opening_count -= std::min<size_t>(node.sent_opening_count, 1);
+    }
+  }
+}
+
 LoadReport ReportLog::build_report(Instant now, size_t node_index) {
   Node& node = nodes_[node_index];
   LoadReport report = newest_report_;
@@ -58,6 +75,11 @@ LoadReport ReportLog::build_report(Instant now, size_t node_index) {
       if (call.is_opening) call.opening_age_ms = (now - slice.start_time) / 1ms;
       report.active_calls.push_back(call);
     }
+  }
+  node.sent_opening_count = std::min<size_t>(node.earlier_openings.size(), node.slice_limit * kRecordsPerSlice);
+  for (size_t index = 0; index < node.sent_opening_count; ++index) {
+    const Opening& opening = node.earlier_openings[index];
+    report.earlier_openings.emplace_back(opening.call).opening_age_ms = (now - opening.min_time) / 1ms;
   }
   node.sent_record_start = find_next_record(node);
   node.sent_record_end =
@@ -102,6 +124,7 @@ void ReportLog::record_result(Instant now, size_t node_index, ReportResult resul
   }
   node.slice_limit = std::min(2 * node.slice_limit, kCallSliceCount);
   node.next_slice = node.sent_slice_end;
+  for (; node.sent_opening_count > 0; --node.sent_opening_count) node.earlier_openings.pop_front();
   node.acknowledged_loss_count = node.sent_loss_count;
   node.next_record = std::max(node.next_record, node.sent_record_end);
   if (node.reaches_leader && node.sent_record_start <= std::max(leader_next_record_, first_record_))
@@ -113,7 +136,8 @@ void ReportLog::record_result(Instant now, size_t node_index, ReportResult resul
 
 bool ReportLog::has_backlog(size_t node_index) const {
   const Node& node = nodes_[node_index];
-  return node.next_slice < slice_end_ || find_next_record(node) < first_record_ + records_.size();
+  return node.next_slice < slice_end_ || !node.earlier_openings.empty() ||
+         find_next_record(node) < first_record_ + records_.size();
 }
 
 uint64_t ReportLog::find_next_record(const Node& node) const {

@@ -35,6 +35,11 @@ class ReportLog {
   uint64_t get_lost_record_count() const { return lost_record_count_; }
 
  private:
+  struct Opening {
+    Instant min_time;
+    ActiveCall call;
+  };
+
   // Slices and records are numbered from the start of the log.
   struct Node {
     uint64_t next_slice = 0;
@@ -42,6 +47,9 @@ class ReportLog {
     uint64_t sent_slice_end = 0;
     uint64_t sent_record_start = 0;
     uint64_t sent_record_end = 0;
+    // From slices that were overwritten before the node had them. The pending report has the first ones.
+    std::deque<Opening> earlier_openings;
+    size_t sent_opening_count = 0;
     // A failure halves it, so that the backlog of a narrow path does not make every request time out.
     uint64_t slice_limit = kCallSliceCount;
     bool reaches_leader = false;
@@ -58,6 +66,8 @@ class ReportLog {
     std::vector<ActiveCall> active_calls;
   };
 
+  // Keeps the openings of the oldest slice for the nodes that lack it.
+  void retain_openings(Instant now);
   uint64_t find_next_record(const Node& node) const;
   // The first record that no node has.
   uint64_t find_unacknowledged_record() const;

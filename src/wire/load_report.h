@@ -255,21 +255,24 @@ struct LoadReport {
   std::vector<Route> suspect_groups;
   // Of ended_calls and status_changes. A relay of 0.3.0 sends none.
   std::optional<RecordRange> record_range;
+  // Those of slices that are too old to be sent. They do not show that their calls are still active.
+  std::vector<ActiveCall> earlier_openings;
 
   bool is_well_formed() const {
     return contact.is_well_formed() && slice_index < kCallSliceCount && slice_count <= kCallSliceCount;
   }
   auto tie_fields() {
-    return std::tuple(
-        field<1>(contact), field<2>(incarnation), field<3>(ready), field<4>(draining), field<5>(capacity_callers),
-        field<6>(primary_caller_count), field<7, AsFraction>(cpu_load), field<8>(links), field<9>(routes),
-        field<10>(expected_packets), field<11>(on_time_packets), field<12>(degraded_caller_count),
-        field<13>(slice_index), field<14>(active_calls), field<15>(membership_version), field<16>(linked_regions),
-        field<17>(ended_calls), field<18>(call_descriptions), field<19>(inventory), field<20>(slice_count),
-        field<21>(ticket_time), field<22>(moved_caller_count), field<23>(former_neighbours), field<24>(send_time),
-        field<25>(silent_caller_count), field<26>(dialled_neighbours), field<32>(cpu_capacity), field<40>(generation),
-        field<41>(clock_condition), field<50>(policy_version), field<51>(status_changes),
-        field<52>(lost_status_change_count), field<53>(suspect_groups), field<60>(record_range));
+    return std::tuple(field<1>(contact), field<2>(incarnation), field<3>(ready), field<4>(draining),
+                      field<5>(capacity_callers), field<6>(primary_caller_count), field<7, AsFraction>(cpu_load),
+                      field<8>(links), field<9>(routes), field<10>(expected_packets), field<11>(on_time_packets),
+                      field<12>(degraded_caller_count), field<13>(slice_index), field<14>(active_calls),
+                      field<15>(membership_version), field<16>(linked_regions), field<17>(ended_calls),
+                      field<18>(call_descriptions), field<19>(inventory), field<20>(slice_count),
+                      field<21>(ticket_time), field<22>(moved_caller_count), field<23>(former_neighbours),
+                      field<24>(send_time), field<25>(silent_caller_count), field<26>(dialled_neighbours),
+                      field<32>(cpu_capacity), field<40>(generation), field<41>(clock_condition),
+                      field<50>(policy_version), field<51>(status_changes), field<52>(lost_status_change_count),
+                      field<53>(suspect_groups), field<60>(record_range), field<61>(earlier_openings));
   }
 };
 

@@ -137,6 +137,20 @@ TEST_F(TurnCallerMonitorTest, DelayedOpeningDoesNotEndALaterDegradation) {
   EXPECT_THAT(collect_reasons(1s), ElementsAre(StatusReason::kSendLoss));
 }
 
+TEST_F(TurnCallerMonitorTest, OpeningDuringALongOutageOfReportsEndsAnEarlierDegradation) {
+  mesh_.set_running(1, false);
+  ASSERT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));
+  ReportLog log(1);
+  LoadReport report = mesh_.get_report(2);
+  for (int step = 0; step < 40; ++step) {
+    run_for(kLoadReportInterval);
+    report.active_calls.assign(step == 1, {.call_id = call_id_, .participant = 1, .is_opening = true});
+    log.add_report(now_, report);
+  }
+  service_->receive_load_report(now_, log.build_report(now_, 0));
+  EXPECT_THAT(collect_reasons(1s), ElementsAre(StatusReason::kNone));
+}
+
 // K1021. The report has waited for the answer to the previous one.
 TEST_F(TurnCallerMonitorTest, OpeningDoesNotEndADegradationOfTheSameReport) {
   LoadReport report = mesh_.get_report(2);

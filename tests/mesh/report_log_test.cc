@@ -32,6 +32,24 @@ class ReportLogTest : public testing::Test {
   CallId last_call_id_ = 0;
 };
 
+TEST_F(ReportLogTest, EachNodeGetsAnOpeningOnceAfterALongOutage) {
+  add_report();
+  board_.add_new_call({.call_id = 5, .is_opening = true});
+  for (int count = 0; count < 60; ++count) {
+    add_report();
+    send_report(0, ReportResult::kFailed);
+  }
+  for (const size_t node_index : {0, 1}) {
+    std::vector<ActiveCall> calls;
+    while (log_.has_backlog(node_index)) {
+      const LoadReport report = send_report(node_index);
+      EXPECT_THAT(report.active_calls, IsEmpty());
+      std::ranges::copy(report.earlier_openings, std::back_inserter(calls));
+    }
+    EXPECT_THAT(calls, ElementsAre(ActiveCall{.call_id = 5, .is_opening = true, .opening_age_ms = 30'000}));
+  }
+}
+
 TEST_F(ReportLogTest, SlowNodeGetsTheSlicesOfTheReportsThatItMissed) {
   board_.publish_status(0, {.active_calls = {{16}, {17}, {18}}});
   add_report();
