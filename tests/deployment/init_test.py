@@ -46,6 +46,15 @@ class InitTest(ProcessTestCase):
                 process.send_signal(signal.SIGHUP)
             self.assertEqual(process.wait(30), 2, "it must live to refuse the empty file")
 
+    def test_a_reload_in_the_dynamic_loader_is_expected_to_end_a_node(self):
+        os.mkfifo(self.directory / "library.so")
+        process = self.start_process(self.program, "relay", "--config", "absent.toml",
+                                     env={**os.environ, "LD_PRELOAD": str(self.directory / "library.so")})
+        with open(self.directory / "library.so", "w"):
+            process.send_signal(signal.SIGHUP)
+        self.assertIn(process.wait(30), [-signal.SIGHUP, 2])
+        print("EXPECTED FAILURE:" if process.returncode < 0 else "UNEXPECTED PASS:", "K802: early SIGHUP ends a node")
+
     def test_a_change_of_the_control_nodes_asks_for_a_reload(self):
         self.initialize_mesh()
         output = self.initialize_mesh(HOSTS.replace("203.0.113.10", "203.0.113.99")).stdout

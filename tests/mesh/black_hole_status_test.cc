@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -52,6 +53,14 @@ TEST_F(BlackHoleStatusTest, NamesTheRelayAfterTheTrunksOfItsSilentRoutesAreCut) 
   };
   mesh.run_for(90s);
   EXPECT_THAT(list_suspects(), ElementsAre(1));
+}
+
+TEST_F(BlackHoleStatusTest, IsExpectedToForgetTheRelayOnceAllWitnessesHaveRestarted) {
+  ASSERT_THAT(list_suspects(), ElementsAre(1));
+  for (const RelayId relay : {2, 3, 4}) mesh.restart_relay(relay, mesh.get_address(relay));
+  mesh.run_for(30s);
+  ASSERT_THAT(list_suspects(), testing::IsSubsetOf({1}));
+  report_expected_failure(list_suspects().empty(), "K690: no relay names a black hole that no call has met since");
 }
 
 TEST_F(BlackHoleStatusTest, ForgetsARelayThatIsDown) {
