@@ -15,3 +15,4 @@ with the same suspects as an earlier one makes room, so that one faulty relay ca
 Tests: the three of `BlackHoleStatusTest` failed before. `SilentRouteLogTest.ShortOldAndExplainedSilencesNameNoRelay` asserted the expiry, and lost that line.
 
 A relay that no route has included since its fault is not named, and has then dropped nothing that a probe could see. The finding is in the memory of the relays that made it, so it is lost if all of them restart.
+`BlackHoleStatusTest.IsExpectedToForget*` is the expected failure.

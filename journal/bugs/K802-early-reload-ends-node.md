@@ -9,3 +9,4 @@
 **Test.** `InitTest.a_reload_while_a_node_reads_its_configuration_does_not_end_it`.
 
 **What remains.** No program can block a signal while the dynamic loader runs, so the original case still ends a relay at 2 ms. The units then restart it; no systemd has run them.
+`InitTest.a_reload_in_the_dynamic_loader_is_expected_to_end_a_node` holds the loader on a FIFO, as the expected failure.

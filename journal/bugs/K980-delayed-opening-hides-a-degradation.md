@@ -11,3 +11,7 @@
 **Cost.** Three or four bytes for each opening.
 
 A model-run test of the core found the same through callers that reopen a call during an outage of their own link: 3 to 14 of 20. With both fixes its case gives 0 of 20, in two runs.
+
+**Its tester** found that an opening was lost if its relay reached a node only over 8 s later, because the ring of slices had overwritten it. A participant that was healthy then stayed `degraded`, without `has_gap`.
+The relay now keeps such openings for each node that lacks them, within the limits of status changes, in a list that does not count as activity of the call.
+`TurnCallerMonitorTest.OpeningDuringALongOutage*` failed without that, and `ReportLogTest.EachNodeGetsAnOpening*` covers the list. It costs up to 1 MB for each node that is down.
