@@ -32,3 +32,10 @@ Alone, the slack gave 79.8% at 76 kbit/s, the standing delay 6.5 points at 55, a
 Batching behind a queue of unknown source gained 5 points in the test's scenario and nothing elsewhere.
 
 **Open.** `fall_to_the_audio_rate_on_a_long_path` has gaps of 3.7 s, and 3.9 s on 0.3.0. Datagrams of one size do not show whose queue they are in, so the link waits for 220 ms of it. By then the call has started a recovery.
+
+## A regression of that fix
+
+A model-run sweep found `shared_clock_step_behind_standing_queues` at 99.0%, and one seed of 12 under its limit. A download's queue on 400 kbit/s is sometimes taken for the link's own, which then measures about the audio's rate, and all three new rules dropped audio.
+They now need a capacity under 90% of that rate. The scenario has 99.15% on 24 seeds, none under its limit; 0.3.0 has 99.17%, and the code before this fix 99.34%.
+On 12 new seeds, links of 55 to 76 kbit/s keep 7.0, 4.5, 3.0 and 3.8 points over 0.3.0, and those of 82 to 100 kbit/s are within 0.3 points of it.
+Asking for no suspicion of other traffic gained nothing, because there was none. The difference is too small for a test of its own.

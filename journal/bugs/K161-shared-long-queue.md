@@ -87,3 +87,17 @@ Simulated, on `many_video_calls_share_a_long_queue` with 6 seeds. A log showed t
 
 The bad windows that remain are at the fall. B lowered the fitting video of `competing_flows` from 96 to 90%, and A the audio of K834's scenario from 63 to 58%.
 Left to try: A only for calls with video, and B relative to the queue that stood before the pulse.
+
+## Overflow that is learnt as random loss (tried, not landed)
+
+Simulated. With 8 calls, 200 kbit/s each, 100 ms of queue and 6% of loss, a log showed the cause: at the fall all tests fail, and the links learn 20 to 35% as random loss. One call then sends 3 Mbit/s into the link of 1.6 without a signal.
+
+| Variant, 10 or 12 seeds | That link's audio, % | Video0 after a handover to a longer path with 12% of loss, % |
+|---|---|---|
+| Unchanged | 90.8 | 74 |
+| Behind a recent queue of other traffic, random loss is at most the loss without a queue, and 2 points | 93.7 | 60 |
+| That, only if the queue has drained and returned within 10 s | 91.4 | 73 |
+| Random loss is learnt eight times faster while that queue is drained | 91.2 | 74 |
+
+The first variant takes the longer path for a queue, and the others come too late. No pulses behind 15 ms of such a queue gained 0.4 to 1.9 points more, but would keep video from returning beside a lasting download.
+Keeping redundancy while only the other direction has a queue gained nothing. `video_calls_share_a_short_packet_queue` now fails on 1 of 8 seeds, and starts with that one.

@@ -64,5 +64,5 @@ at 15% loss after a burst of 55%, with 75% of its audio, because the status outl
 **Not fixed.** No trial of bounded length finds a bucket of any depth, so the first move still costs up to 0.5 s of audio. A throttle that silences a link for 300 ms looks like an outage, and
 gets three tries. `RelayDialTest.FirstMoveToThrottledUdpKeeps98PercentOfAudio` is expected to fail. Only a link that uses both transports at once would avoid that.
 
-**Budget.** A bucket that is deeper than the trial looks like a free link until it is empty, and the first sign of that arrives a round trip later. Keeping 98% of a window allows five packets, or 100 ms.
-So on a round trip above 100 ms no caller that sends audio on UDP alone can keep the promise (calculated). Never returning to UDP would keep it, at the price of TCP's stalls under loss.
+**Budget.** A bucket that is deeper than the trial looks like a free link until it is empty, and the first sign of that arrives a round trip later. A TLS connection that stayed open
+could still repeat the missed audio within the deadline, so the limit is not physical. That was not built.

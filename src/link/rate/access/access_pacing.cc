@@ -118,7 +118,7 @@ Duration compute_min_slack(const PacingInputs& inputs, DataRate capacity) {
   if (follows_deep_fall || (predicted_delay > kLateDelayMargin && measured_delay > kMinLateDelay))
     return predicted_delay + kLateDelayMargin;
   // Some audio must be dropped anyway.
-  if (capacity < inputs.demand.essential_rate && predicted_delay > kBatchTransmissionTime)
+  if (is_clearly_below_audio(capacity, inputs.demand) && predicted_delay > kBatchTransmissionTime)
     return std::min(predicted_delay, measured_delay) + kLateDelayMargin;
   return 0us;
 }
@@ -132,7 +132,7 @@ bool needs_audio_drain(const PacingInputs& inputs, DataRate capacity) {
       capacity >= inputs.demand.essential_rate * kMinUncertainShare && !inputs.history.has_unqueued_loss();
   if (inputs.predicted_delay >= (may_hold_audio ? tolerated_delay : kMinDrainedDelay)) return true;
   // A queue that neither grows nor drains has no known source, and so no predicted delay.
-  return !inputs.controller.has_cross_traffic() &&
+  return is_clearly_below_audio(capacity, inputs.demand) && !inputs.controller.has_cross_traffic() &&
          inputs.history.get_standing_delay() >= tolerated_delay + kBatchTransmissionTime;
 }
 
@@ -151,6 +151,11 @@ void limit_audio(const PacingInputs& inputs, DataRate capacity, RateDecision& de
 }
 
 }  // namespace
+
+bool is_clearly_below_audio(DataRate capacity, const AccessDemand& demand) {
+  constexpr double kMaxCapacityShare = 0.9;
+  return capacity < demand.essential_rate * kMaxCapacityShare;
+}
 
 Duration predict_queue_delay(const LinkSummary& summary, const AccessRateController& controller,
                              const DeliveryHistory& history) {
