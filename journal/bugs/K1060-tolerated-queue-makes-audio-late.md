@@ -39,3 +39,11 @@ A model-run sweep found `shared_clock_step_behind_standing_queues` at 99.0%, and
 They now need a capacity under 90% of that rate. The scenario has 99.15% on 24 seeds, none under its limit; 0.3.0 has 99.17%, and the code before this fix 99.34%.
 On 12 new seeds, links of 55 to 76 kbit/s keep 7.0, 4.5, 3.0 and 3.8 points over 0.3.0, and those of 82 to 100 kbit/s are within 0.3 points of it.
 Asking for no suspicion of other traffic gained nothing, because there was none. The difference is too small for a test of its own.
+
+## A second regression, and what was undone
+
+A model-run test on real processes raised the delay of links of 100 kbit/s by 50 ms, and got 86 to 91% of audio for 30 to 40 s, against 98 to 100% before the fix. The longer path counted as an own queue, so its old base delay was kept.
+**The longer memory of the base delay and the rule for the standing delay are undone,** so causes 2 and 3 are open again. The tolerance by slack and the dropping of late packets remain.
+
+`LossyAccessLink.LongerPathOfANarrowLinkCostsNoLastingLoss` has 88.7% with those rules and 99.1% without; the code before the fix has 99.8%. On the seeds of the first table, the seven links now have
+29.1, 62.3, 75.1, 80.7, 95.8, 95.5 and 98.1%, which is 0.3.0's level below 76 kbit/s, and at most 2 points above it from there on.

@@ -12,3 +12,6 @@ The original case passed on real processes, once with the fix and once with it s
 **Cost.** None beyond noise behind six simulated policers and a short queue, 4 seeds each: the same audio, and decodable video within 4%.
 
 **Open.** That one case, 30% at 1.2 Mbit/s, is `LargeDatagramLossTest.SevereLossIsExpectedToBecomeALimit`. It was not traced.
+
+**A regression of that fix.** With an MTU of 1,124 and 10% of loss, `LinkMtu.SmallMtuIsFoundDespiteLoss` failed on its own seed and on 8 of 100 others, against 2 without the fix. A link's first test now keeps the size only
+above 20% of loss, which gives 3 of 100, and the same 1 of 16 cases above. Keeping it only after a first limit failed `IsNoLimit`.

@@ -86,6 +86,21 @@ TEST(LossyAccessLink, LinkJustBelowTheAudioRateKeepsNoQueueThatMakesAudioLate) {
             55);
 }
 
+// K1060. The longer path resembles a queue of the link's own, which no dropped audio can drain.
+TEST(LossyAccessLink, LongerPathOfANarrowLinkCostsNoLastingLoss) {
+  double sum = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    const std::string text = fmt::format("seed = {}\n{}", seed, R"(duration_s = 30
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 40 }]
+calls = [{ from = "a", to = "b", name = "main", count = 4, access = { delay_ms = 20, capacity_mbit_s = 0.1, queue_ms = 300 } }]
+events = [{ at_s = 3, action = "set_access", group = "main", delay_ms = 70 }]
+)");
+    sum += Simulation(parse_scenario(text, "test.toml"), 1).finish_run()["audio"]["on_time_percent"].get<double>();
+  }
+  EXPECT_GE(sum / kSeedCount, 96);
+}
+
 // K913. TCP hides the loss, so a path over TLS would look better until its duplicates overflowed the link.
 TEST(LossyAccessLink, NarrowLinkGetsNoTrialOfTls) {
   EXPECT_GE(measure_mean_on_time_percent("capacity_mbit_s = 0.17, queue_ms = 100, loss_percent = 12, jitter_ms = 15",

@@ -45,6 +45,8 @@ constexpr Duration kMaxToleratedDelay = 100ms;
 // That queue may take this share of the audio's slack beyond the batches and transmissions of two such links.
 constexpr double kToleratedSlackShare = 0.7;
 constexpr Duration kNarrowPathDelay = 150ms;
+// A queue of other traffic that is taken for the link's own measures more than this share of the audio's rate.
+constexpr double kMaxOverloadedShare = 0.9;
 // A measured delay includes the transmission of its own batch.
 constexpr Duration kBatchTransmissionTime = 40ms;
 // Behind a measured queue of this length, what would be late is not sent. The margin is for the jitter and the
@@ -118,7 +120,7 @@ Duration compute_min_slack(const PacingInputs& inputs, DataRate capacity) {
   if (follows_deep_fall || (predicted_delay > kLateDelayMargin && measured_delay > kMinLateDelay))
     return predicted_delay + kLateDelayMargin;
   // Some audio must be dropped anyway.
-  if (is_clearly_below_audio(capacity, inputs.demand) && predicted_delay > kBatchTransmissionTime)
+  if (capacity < inputs.demand.essential_rate * kMaxOverloadedShare && predicted_delay > kBatchTransmissionTime)
     return std::min(predicted_delay, measured_delay) + kLateDelayMargin;
   return 0us;
 }
@@ -130,10 +132,7 @@ bool needs_audio_drain(const PacingInputs& inputs, DataRate capacity) {
   const Duration tolerated_delay = std::clamp(spare_slack, kMinDrainedDelay, kMaxToleratedDelay);
   const bool may_hold_audio =
       capacity >= inputs.demand.essential_rate * kMinUncertainShare && !inputs.history.has_unqueued_loss();
-  if (inputs.predicted_delay >= (may_hold_audio ? tolerated_delay : kMinDrainedDelay)) return true;
-  // A queue that neither grows nor drains has no known source, and so no predicted delay.
-  return is_clearly_below_audio(capacity, inputs.demand) && !inputs.controller.has_cross_traffic() &&
-         inputs.history.get_standing_delay() >= tolerated_delay + kBatchTransmissionTime;
+  return inputs.predicted_delay >= (may_hold_audio ? tolerated_delay : kMinDrainedDelay);
 }
 
 void limit_audio(const PacingInputs& inputs, DataRate capacity, RateDecision& decision) {
@@ -151,11 +150,6 @@ void limit_audio(const PacingInputs& inputs, DataRate capacity, RateDecision& de
 }
 
 }  // namespace
-
-bool is_clearly_below_audio(DataRate capacity, const AccessDemand& demand) {
-  constexpr double kMaxCapacityShare = 0.9;
-  return capacity < demand.essential_rate * kMaxCapacityShare;
-}
 
 Duration predict_queue_delay(const LinkSummary& summary, const AccessRateController& controller,
                              const DeliveryHistory& history) {

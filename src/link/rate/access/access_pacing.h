@@ -24,9 +24,6 @@ struct PacingInputs {
   size_t former_datagram_size = SIZE_MAX;
 };
 
-// A queue of other traffic that is taken for the link's own measures a capacity near the rate of its audio. A capacity
-// for which this holds is clearly lower.
-bool is_clearly_below_audio(DataRate capacity, const AccessDemand& demand);
 // Feedback is a round trip and a queue old, so the present queue is predicted from what was sent since.
 Duration predict_queue_delay(const LinkSummary& summary, const AccessRateController& controller,
                              const DeliveryHistory& history);

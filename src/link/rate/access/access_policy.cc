@@ -82,9 +82,6 @@ void AccessPolicy::record_feedback(const LinkSummary& summary, Instant receive_t
   AccessDemand demand = get_demand();
   if (stream_.is_active()) demand.video_rate = demand.carried_video_rate = DataRate();
   controller.record_feedback(receive_time, feedback, history_, demand);
-  if (controller.has_own_queue() && !history_.empty() && !demand.has_video() &&
-      is_clearly_below_audio(controller.get_proven_rate(), demand))
-    history_.record_own_queue();
   window_.record_feedback_delay(receive_time, feedback.feedback_delay, history_, controller);
 }
 

@@ -7,9 +7,6 @@ namespace {
 
 // Longer than a queue of the link's own making, or a fade, lasts. The clocks drift apart by 1 ms in this time.
 constexpr Duration kMinimumWindow = 5s;
-// Audio that fills a link can keep its queue for longer. This window applies until the second after record_own_queue.
-constexpr Duration kOwnQueueMinimumWindow = 30s;
-constexpr Duration kOwnQueueMemory = 2s;
 // A queue stands once all arrivals of three frame intervals have had this much delay beyond the jitter.
 constexpr Duration kMinQueueDelay = 7ms;
 constexpr Duration kMinSpanDuration = 90ms;
@@ -61,9 +58,7 @@ void DeliveryHistory::add_deliveries(std::span<const DatagramDelivery> deliverie
   new_delivery_count_ = deliveries.size();
   if (deliveries.empty()) return;
   for (const DatagramDelivery& delivery : deliveries) {
-    const bool has_own_queue = delivery.send_time - own_queue_time_ < kOwnQueueMemory;
-    base_delay_.add_sample(delivery.send_time, delivery.get_delay(),
-                           has_own_queue ? kOwnQueueMinimumWindow : kMinimumWindow);
+    base_delay_.add_sample(delivery.send_time, delivery.get_delay(), kMinimumWindow);
     if (!empty()) update_unqueued_loss(delivery);
     if (delivery.send_time != burst_start_.send_time) {
       if (!empty()) finish_burst();

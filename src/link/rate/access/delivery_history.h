@@ -30,8 +30,6 @@ class DeliveryHistory {
   void add_deliveries(std::span<const DatagramDelivery> deliveries);
   // What the caller's other links sent through the same bottleneck counts in QueuedSpan::throughput.
   void record_external_bytes(Instant now, size_t size);
-  // The newest delivery waited in the link's own queue, which must not become part of the base delay.
-  void record_own_queue() { own_queue_time_ = get_newest().send_time; }
   // While set, a queue counts as standing sooner, at the price of false detections.
   void set_detects_fades(bool detects_fades) { detects_fades_ = detects_fades; }
   bool detects_fades() const { return detects_fades_; }
@@ -76,7 +74,6 @@ class DeliveryHistory {
   RingBuffer<DatagramDelivery> deliveries_;
   RingBuffer<std::pair<Instant, size_t>> external_sends_;
   RecentMinimum base_delay_;
-  Instant own_queue_time_ = kDistantPast;
   Duration standing_delay_{};
   // Of the datagram that had standing_delay_, which includes its transmission.
   uint16_t standing_size_ = 0;
