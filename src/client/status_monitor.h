@@ -9,7 +9,7 @@ namespace wovenline {
 // What the status depends on of a caller's own links.
 struct AccessView {
   bool is_ticket_rejected = false;
-  // The last notice of the primary. Null without a primary or a healthy relay.
+  // The last notice of the primary. Null without a healthy relay.
   const RelayNotice* notice = nullptr;
   Duration uplink_cost{};
   // When the application last offered audio.

@@ -260,6 +260,24 @@ TEST(RestartStatusTest, CallerThatHearsItsPeerLateIsDegradedForTwoSeconds) {
   EXPECT_EQ(restarted.client->get_status(), CallStatus::kConnected);
 }
 
+// K1030.
+TEST(RestartStatusTest, ReasonIsNotNoRelayWhileOnlyAStandbyAnswers) {
+  MemoryMesh mesh{{{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}}};
+  MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {3}, {2}));
+  mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {3}));
+  mesh.run_for(4s);
+  mesh.close_caller(caller);
+  mesh.add_caller(mesh.issue_ticket(5, 0, {3}, {2}));
+  mesh.run_for(300ms);
+  const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.destination != mesh.get_address(1); };
+  for (int step = 0; step < 200; ++step) {
+    mesh.run_for(5ms);
+    ASSERT_NE(restarted.client->get_status_reason(), StatusReason::kNoRelay) << step;
+  }
+  EXPECT_EQ(restarted.client->get_status_reason(), StatusReason::kSendLoss);
+}
+
 // K1023.
 TEST(ResumedPeerTest, DoesNotDegradeACallWithoutAudio) {
   MemoryMesh mesh{{{}, {}}};
