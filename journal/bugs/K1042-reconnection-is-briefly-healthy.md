@@ -6,7 +6,8 @@
 
 **Fix.** It reports no health, and is not listed, until the peer's report says that it is heard, or for 1.2 s. It ignores `send_loss` only after a handover, or if the peer knows no other instance.
 
-A first version waited only for a report without `peer_silent`. That can precede the peer's verdict, and left 0.3 s of false health in 5 of 16 reconnections.
+A first version waited only for a report without `peer_silent`. It left 0.3 s of false health in 5 of 8 reconnections of Firefox and webrtcbin, and the verdict's rule 0.7 s in 2 of 8.
+Those came from the session's [opening](K709-healthy-caller-stays-degraded.md), which now waits for the verdict too.
 
 **Test.** `TurnUnsteeredClientTest.ReconnectionIsNotReportedAsHealthy*`, which failed without the fix.
 

@@ -911,6 +911,18 @@ TEST_P(TurnSharedRelayTest, FirstChecksAfterACrashReachThePeer) {
   }
 }
 
+// Each new instance takes the other for a muted caller.
+TEST_P(TurnSharedRelayTest, CrashIsExpectedToHaveNoStatusOfItsGap) {
+  mesh_.pause_relay(1, 1h);
+  run_call(0, 0, 700ms);
+  run_call(1, 1, 3s);
+  for (const auto& clients : clients_) EXPECT_GE(count_packets({clients[1]}), 148);
+  const LoadReport report = mesh_.get_relay(2).build_load_report();
+  report_expected_failure(std::ranges::all_of(report.status_changes,
+                                              [](const auto& change) { return change.reason == StatusReason::kNone; }),
+                          "K1048: two TURN clients that lose one relay get no event for their gap");
+}
+
 TEST_P(TurnSharedRelayTest, RecordsHaveTheAudioBetweenAPausedRelayAndItsStandby) {
   uint16_t sequence = 0;
   const auto send_audio = [&](std::optional<size_t> relay_index, Duration duration) {
@@ -1144,8 +1156,10 @@ TEST_F(TurnUnsteeredClientTest, ReconnectionIsNotReportedAsHealthyWhileThePeerCo
   const LoadReport report = mesh_.get_relay(1).build_load_report();
   ASSERT_FALSE(report.status_changes.empty());
   for (const CallerStatusChange& change : report.status_changes) EXPECT_NE(change.reason, StatusReason::kNone);
-  for (const ActiveCall& call : report.active_calls)
+  for (const ActiveCall& call : report.active_calls) {
     EXPECT_TRUE(call.turn_instance_id == 0 || call.reason != StatusReason::kNone);
+    EXPECT_FALSE(call.is_opening);
+  }
 }
 
 // A later credential has another standby, and lists the serving relay, at which the client does not allocate again.

@@ -50,12 +50,14 @@ void CallerSession::record_heartbeat(bool starts_span) {
         heartbeat_.introduction && heartbeat_.introduction->counted_quality != ReceptionCounts();
     const bool has_ended_degraded = parts_.callers.take_degraded_end(grant_);
     reported_degradation_ = has_earlier_session || has_ended_degraded ? std::nullopt : std::optional(false);
-    if (reported_degradation_ && !continues_call && !is_degraded()) {
-      ActiveCall opening = make_active_call(grant_);
-      opening.participant = grant_.participant;
-      opening.is_opening = true;
-      worker_.shared.board.add_new_call(opening);
-    }
+    owes_opening_ = reported_degradation_.has_value();
+  }
+  // The control nodes take an opening for the end of an earlier degradation.
+  if (!selected_link_->is_status_pending_ && std::exchange(owes_opening_, false) && !continues_call && !is_degraded()) {
+    ActiveCall opening = make_active_call(grant_);
+    opening.participant = grant_.participant;
+    opening.is_opening = true;
+    worker_.shared.board.add_new_call(opening);
   }
   if (continues_call && !std::exchange(has_reported_start_, true)) {
     report_quality({.end = SessionEnd::kOngoing});

@@ -248,6 +248,7 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   Instant record_deadline_ = kNever;
   SessionEnd awaited_end_ = SessionEnd::kLost;
   bool has_reported_start_ = false;
+  bool owes_opening_ = false;
   bool has_reported_final_counts_ = false;
 };
 

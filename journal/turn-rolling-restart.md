@@ -1,0 +1,16 @@
+# Four WebRTC clients through two rolling restarts
+
+The fixes of [K739](bugs/K739-client-timers.md) to K746 had each been checked with one script and one client. `bench/turn/rolling_restart.py` runs them together, on real processes.
+
+Chromium, Firefox, aiortc and webrtcbin each hold a call between two regions 30 ms apart for 15 minutes, while all four relays get `SIGTERM` and restart, twice. The control node is not restarted. The browsers also send video.
+The app reconnects after 1.5 s without audio, by an ICE restart or new peer connections. Chromium makes an ICE restart after each relay's return, as the runbook asks.
+
+| Check | Against a capture of the clients' packets |
+|---|---|
+| Promise 1 | Each payload that arrives was sent by the peer, as often, and at most 400 ms before. The relays' keepalives and probes, and a takeover's repeated check, are exempt. |
+| Events | Each degradation is near a loss or a gap, and ends. Each gap of over 1.5 s has one, which does not end and start again. |
+| Records | Missed packets and the longest gap agree within 0.5 s for each outage, or 5 packets without one. A record may lack the time between a relay's stop and the reconnection if its `quality` is incomplete. |
+
+The first version of the last check demanded that time too. No relay serves the client then, and `is_complete = false` says that the figures end early, so the check was wrong. The status events do have that time.
+
+Short runs, also with `--action kill` and `--regions aa`, found K1040 to K1045, and the causes of K1048. The lab's emulator gives each client socket another IP address, which no earlier test had done.
