@@ -7,17 +7,17 @@
 | Cause | Change | Seeds |
 |---|---|---|
 | A sibling had corrected the relay's report. A distant report that a stale offset had translated then tied with the sibling's, and the tie cleared the suspicion of the kernel. | A suspect kernel must agree with the narrowest report | 203316, 405019, 2014156 |
-| Each step and standstill adds its tolerance to their sum. After a correction, that sum could contain zero beside a second standstill of 20 ms, or a wide report. | When the sum cancels, the trunk compares its delays with those before the first event, and covers the difference | 1007054, 2035941 |
-| A route change had imitated a standstill, and a real one of a similar size cancelled it, even on a later route | Opposite standstills stay covered until both earlier delays have returned within 5 ms | 1018538, 2052454, 2073864, 2083410 |
+| Each step and standstill adds its tolerance to their sum. After a correction, that sum could contain zero beside a second standstill of 20 ms, or a wide report. | When a step cancels the sum, the trunk compares its delays with those before the first event, and covers the difference | 1007054, 2035941 |
 | A partial exchange measured 93 of 100 ms, and the retained claim moved by just that | It also gets the measurement's tolerance | 2010252 |
 | One probe showed the standstill and its correction, before the bounds had moved. The claim left the old offset while a caller's link still had it. | The link keeps its earlier claim whenever the claim finds a standstill | 5070721 |
 
 **Tests.** `StandstillsThatOtherChangesNearlyCancelGiveNoFalseBound` has these seeds, and the two of the former expected failure. `StaleOffsetOfADistantTrunkDoesNotConfirmAKernelThatStoodStill` has the first cause alone. Both fail without the fix.
 
-**Cost.** While a standstill is covered, the claim is 5 ms wider. A route that returns only roughly keeps its shift covered for an hour. [K1004](K1004-undecidable-false-bounds.md) has the counts.
+**Cost.** While a standstill is covered, the claim is 5 ms wider. [K1004](K1004-undecidable-false-bounds.md) has the counts.
 
 **What failed.**
 
+- Keeping opposite standstills covered until the earlier delays return silenced calls with true clocks, and was undone ([K1006](K1006-cancelled-shifts-stay-charged.md)).
 - Keeping the sums of the opposite standstills let small route changes add up: long calls fell to 72% in the scenario of [K1003](K1003-small-steps-of-a-trunks-delays.md). Only the longest in each direction is kept.
 - Taking the earlier delays from a report that no baseline had confirmed made the correction of a false reboot look like a step.
 

@@ -2,13 +2,13 @@
 
 A regression of [K715](K715-false-bound-outlasts-its-evidence.md). **Found by** a lead of a model-run test.
 
-**How it showed.** Each delay of a trunk took 210, 220 or 230 ms at random every 4 s, with true clocks and access links of 30 ms. Simulated, 16 sequences of 135 s:
+**How it showed.** Each delay of a trunk took 210, 220 or 230 ms at random every 4 s, with true clocks and access links of 30 ms. Simulated, 48 sequences of 135 s:
 
 | Build | Runs under 100% | Worst run |
 |---|---|---|
-| 219f7c06 | 0 | 100% |
-| Before | 4 | 96.4% |
-| Now | 1 | 99.9% |
+| 219f7c06, the first 16 | 0 | 100% |
+| Before | 16 | 75.1% |
+| Now | 2 | 98.6% |
 
 **Cause.** Opposite steps imitate a standstill of 10 or 20 ms, which must be covered. But the link also widened its claim by twice that move, which is meant for wall clocks that have changed too, because a standstill counted as such a change.
 And a route that returned one delay at a time cancelled nothing, so the imitated standstills added up.

@@ -161,13 +161,13 @@ void WallClockClaim::add_report(Instant now, const RelativeInterval& reported, c
       has_stable_delays(offset))
     steps_ = {};
   if (steps_.get_sum(now) == OffsetInterval{}) compare_delays(now, offset, measured);
-  if (steps_.get_sum(now) == OffsetInterval{} &&
-      (!expected.overlaps(offset) || !has_unmatched_standstills(now, offset)))
-    standstill_range_ = {};
 
   const std::optional<OffsetInterval> claim =
       baseline_ ? cover_baseline(now, baseline_->delays, offset, measured) : cover_steps(now, offset, measured);
-  if (steps_.get_sum(now) == OffsetInterval{}) standstill_sum_ = {};
+  if (steps_.get_sum(now) == OffsetInterval{}) {
+    standstill_sum_ = {};
+    standstill_range_ = {};
+  }
   is_report_contradicted_ =
       !claim || !claim->overlaps(offset) || claim->get_width() > offset.get_width() + 2 * kDelayTolerance;
   is_explained_by_route_change_ = baseline_ && matches_route_change(baseline_->delays, offset, measured);
@@ -183,8 +183,7 @@ void WallClockClaim::compare_delays(Instant now, const OffsetInterval& reported,
       baseline_ && !(confirmed_offset_ && confirmed_offset_->get_offset_at(now).overlaps(reported));
   if (is_unconfirmed) stable_delays_.reset();
   if (is_unconfirmed || !last_sample_ || !jitter) return;
-  if (!baseline_ && stable_delays_ && now - get_change_time() < kExchangeLifetime &&
-      has_baseline_route(*stable_delays_)) {
+  if (!baseline_ && stable_delays_ && now - step_time_ < kExchangeLifetime && has_baseline_route(*stable_delays_)) {
     const OffsetInterval unchanged =
         OffsetInterval::from_point(get_unchanged_offsets(*stable_delays_, *last_sample_).get_midpoint())
             .widen_by(stable_delays_->excess_error);
@@ -193,19 +192,14 @@ void WallClockClaim::compare_delays(Instant now, const OffsetInterval& reported,
         std::chrono::abs(error) > kDelayTolerance + std::max(kDelayTolerance, *jitter)) {
       steps_.add_step(now, OffsetInterval::from_point(error).widen_by(kDelayTolerance));
       standstill_sum_ = {};
+      standstill_range_ = {};
       accepted_.reset();
       return;
     }
   }
-  if (repeat_count_ < kMinRepeatCount || has_opposite_standstills()) return;
+  if (repeat_count_ < kMinRepeatCount) return;
   const Duration offset = reported.get_midpoint();
   stable_delays_ = {offset - last_sample_->min, last_sample_->max - offset, reported.get_width() / 2};
-}
-
-// Only a route that returns makes two opposite standstills probable, and it has its earlier delays.
-bool WallClockClaim::has_unmatched_standstills(Instant now, const OffsetInterval& reported) const {
-  return has_opposite_standstills() && stable_delays_ && !has_stable_delays(reported) &&
-         now - get_change_time() < kWallClockDistrustTime;
 }
 
 bool WallClockClaim::has_stable_delays(const OffsetInterval& reported) const {
@@ -238,11 +232,11 @@ std::optional<OffsetInterval> WallClockClaim::cover_steps(Instant now, const Off
     cover_if_possible(reported.shift_by(standstill_sum_) - step_sum);
   }
   // Of two standstills in opposite directions, one can be a change of the route.
-  if (has_opposite_standstills()) cover_if_possible(reported + standstill_range_);
+  if (has_standstill && standstill_range_.min < 0us && standstill_range_.max > 0us)
+    cover_if_possible(reported + standstill_range_);
   if (claim) return reported.overlaps(measured) || has_standstill ? claim->extend_to(reported) : *claim;
   if (!reported.overlaps(measured)) return std::nullopt;
   steps_ = {};
-  standstill_range_ = {};
   return reported;
 }
 
@@ -251,7 +245,6 @@ std::optional<OffsetInterval> WallClockClaim::cover_baseline(Instant now, const 
                                                              const OffsetInterval& measured) {
   // The time before a step was not confirmed either.
   steps_ = {};
-  standstill_range_ = {};
   if (!reported.overlaps(measured)) return std::nullopt;
   const std::optional<Duration> disagreement = match_baseline(delays, reported, measured);
   if (disagreement && *disagreement <= kBaselineTolerance) {

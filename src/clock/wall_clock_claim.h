@@ -59,7 +59,6 @@ class WallClockClaim {
   }
 
  private:
-  Instant get_change_time() const { return std::max(step_time_, standstill_time_); }
   Duration get_last_round_trip_time() const { return last_sample_.value_or(OffsetInterval{}).get_width(); }
   std::optional<OffsetInterval> cover_steps(Instant now, const OffsetInterval& reported,
                                             const OffsetInterval& measured);
@@ -77,12 +76,9 @@ class WallClockClaim {
   void record_shift(Instant now, RelativeInterval reference, const OffsetInterval& sample);
   void record_standstill(Instant now, const RelativeInterval& previous, const OffsetInterval& sample);
   void add_standstill(Instant now, Duration distance);
-  bool has_opposite_standstills() const { return standstill_range_.min < 0us && standstill_range_.max > 0us; }
-  // Whether opposite standstills have not restored stable_delays_, so that either can be the only real one.
-  bool has_unmatched_standstills(Instant now, const OffsetInterval& reported) const;
   // Whether the last exchange has stable_delays_ at the midpoint of reported.
   bool has_stable_delays(const OffsetInterval& reported) const;
-  // While the sum of the steps is empty. Records a step if they have just cancelled without restoring stable_delays_.
+  // While the sum of the steps is empty. Records a step if one has just cancelled it without restoring stable_delays_.
   void compare_delays(Instant now, const OffsetInterval& reported, const OffsetInterval& measured);
 
   // The narrowest report since the last step.

@@ -412,6 +412,15 @@ TEST_F(DeadlineProofTest, SmallStepsOfATrunksDelaysDoNotAddUp) {
   }
 }
 
+TEST_F(DeadlineProofTest, OppositeShiftsOfATrunksDelaysCancelOnAnotherRoundTrip) {
+  add_hosts(2);
+  for (const TestDelays& delays : {TestDelays{290ms}, {330ms, 250ms}, {290ms, 210ms}, {250ms}}) {
+    set_link(0, 1, delays);
+    run_for(10s);
+  }
+  EXPECT_LE(to_milliseconds(measure_worse_cost(0, 1)), kUsualCostMs);
+}
+
 TEST_F(DeadlineProofTest, SiblingsDoNotSustainEachOthersDispute) {
   add_hosts(3);
   set_link(0, 1, {300us});
