@@ -12,6 +12,19 @@ constexpr Duration kFirstHelloInterval = 100ms;
 constexpr Duration kMaxHelloInterval = 1s;
 // Five hellos.
 constexpr Duration kCurrentPathTimeout = 1s;
+// A faulty member of an ECMP group can drop all datagrams between two listening ports. So from this hello on, about
+// 3 s into a dial, each other source port gets one. Later they take turns, once per kPortHelloPeriod hellos. Trial
+// trunks, and the recovery from a region's crash, have ended by then.
+constexpr uint32_t kFirstPortHelloIndex = 7;
+constexpr uint32_t kPortHelloPeriod = 8;
+constexpr uint32_t kOtherPortCount = LanePathSelector::kPortCount - 1;
+
+// The source port that repeats the hello with hello_index, or nullopt if only the listening port sends it.
+std::optional<uint8_t> choose_other_port(uint32_t hello_index) {
+  const bool is_due = hello_index < kFirstPortHelloIndex + kOtherPortCount || hello_index % kPortHelloPeriod == 0;
+  if (hello_index < kFirstPortHelloIndex || !is_due) return std::nullopt;
+  return static_cast<uint8_t>(1 + hello_index % kOtherPortCount);
+}
 
 void keep_family(RelayContact& contact, bool is_ipv4) {
   const auto addresses = contact.addresses;
@@ -32,6 +45,7 @@ void TrunkTable::dial_lane(LaneKey key, const RelayContact& contact) {
     return;
   }
   dial.port_index = 0;
+  dial.hello_count = 0;
   const std::optional<LanePathRecord> record = worker_.shared.lane_paths.find_record(key);
   const bool keeps_path = record && record->is_current(worker_.now) &&
                           std::ranges::count(contact.addresses, record->path.remote.ip, &SocketAddress::ip) > 0;
@@ -90,11 +104,14 @@ void TrunkTable::send_hello(LaneKey key, Dial& dial) {
         worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kHello))
       parts_.connections.queue_datagram(path, dial.initiator->build_hello(worker_.now));
   };
+  const std::optional<uint8_t> other_port_index = choose_other_port(dial.hello_count++);
   if (worker_.now < dial.current_path_timeout) {
     queue_hello(dial.current_path);
   } else {
-    for (const SocketAddress& address : dial.contact.addresses)
+    for (const SocketAddress& address : dial.contact.addresses) {
       queue_hello({.remote = address, .port_index = dial.port_index});
+      if (other_port_index) queue_hello({.remote = address, .port_index = *other_port_index});
+    }
   }
   dial.next_hello_time = dial.is_address_probe ? kNever : worker_.align_timeout(worker_.now + dial.interval);
   dial.interval = std::min(dial.interval * 3 / 2, kMaxHelloInterval);

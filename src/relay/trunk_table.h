@@ -61,6 +61,7 @@ class TrunkTable {
     std::optional<HandshakeInitiator> initiator;
     Instant next_hello_time;
     Duration interval{};
+    uint32_t hello_count = 0;
     // See probe_other_addresses and probe_source_port.
     bool is_address_probe = false;
     uint8_t port_index = 0;
