@@ -86,3 +86,8 @@ Each entry is from a separate model-run test, of the fix as it stood then.
   one gap over 3 s.
 
 `CapacityEstimatorTest.SevereRandomLossWithoutAKnownBottleneckIsTestedOnce` fails without that repair. The longer path has no test: five simulated cuts, on 8 seeds each, had no less audio with the repair reverted.
+
+## Measured again
+
+On 40 simulated seeds of the 0.95 Mbit/s link, none stays overloaded, with or without [the rule against bypasses](K1086-lane-backlog-makes-old-calls-late.md#two-repairs-before-it-landed).
+The 2 s from 0.2 s after the cut have 77 to 90% of their audio. `AudioFilledTrunk.AudioIsWholeSoonAfterAShortCut` is the expected failure.

@@ -57,3 +57,17 @@ A crash behind trunks of 1.0 and 1.3 Mbit/s gave gaps of up to 635 ms, against 3
 Letting a caller return to its assigned relay without a receipt, as in a drain, brought 9 of 10 back. All nine were still degraded 19 s after the restart, so it was not kept.
 Without it, one seed in three stays overloaded after the crash, and the newest calls are shed for over 10 s. That begins while no caller is on a remote link, so it is the trunk's recovery (K206).
 After the cut, the gaps of over 1 s that were traced are those of bystanders, which the trunk sheds for the recovery of the others.
+
+## Measured again
+
+On real processes, 20 video calls had all four relays replaced twice behind a full link, one run each:
+
+| Link, Mbit/s | Stop | SDK | Worst flow, % | Longest gap |
+|---|---|---|---|---|
+| 3.6 and 2.8 | `SIGTERM` | This one | 100 | Under 150 ms |
+| 3.6 | `SIGTERM` | 0.3.0 | 100 | Under 150 ms |
+| 3.6 | `SIGKILL` | This one | 99.6 | 273 ms |
+| 3.6 | `SIGKILL` | 0.3.0 | 99.7 | 272 ms |
+
+The lasting overload of a nearly full link came from callers that bypassed its trunk, and [is fixed](K1086-lane-backlog-makes-old-calls-late.md#two-repairs-before-it-landed).
+The crash itself still gives a gap over 1 s on 16 of 24 simulated seeds, of up to 3.7 s, and callers still do not return.

@@ -10,3 +10,5 @@ It did so for the narrowed trunk too. Meanwhile that trunk advertised its limit,
 **Fix.** The wait does not apply to the path that failed, which has carried no replay.
 
 **Test.** `FailoverSeedRange` with that scenario. Seeds 1004 and 1007 fail without the fix, and none of eight with it.
+
+**Cost.** Not measured. A trunk that raises a false alarm can be offloaded up to 600 ms sooner, on a notice that may still count its backlog.

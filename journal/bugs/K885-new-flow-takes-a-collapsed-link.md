@@ -8,3 +8,5 @@ Found by `search-faults` (seed 990009026), and [traced earlier](../trunk-detours
 That scenario now passes its own seed and 12 new ones with it (simulated).
 
 **Test.** `PathSelectorTest.NewFlowAvoidsABottleneckWithoutCapacityForItsAudio` fails without the fix.
+
+**Cost.** Not measured. A new flow can start on a longer path for as long as the ingress remembers the bottleneck, which is 20 s.

@@ -10,6 +10,8 @@ Found by `search-faults` (seed 77002779, K89), and traced by a model. All figure
 
 **Test.** `FailoverSeedRange` with that scenario, which was an expected failure. Seed 4018 fails without the fix. Of 64 new seeds, 8 fail without it and 1 with it.
 
+**Cost.** Not measured. A caller with spare rate sends its audio twice for the rest of that recovery.
+
 `region_crash_with_a_narrow_link_from_the_nearest_standby` is a regression test too. It failed 1 of 12 seeds before [K882](K882-trials-block-the-recovery.md) and its neighbours, and none of 38 after them.
 
 ## A cut just after shed audio

@@ -24,5 +24,20 @@ events = [{ at_s = 10, until_s = 12, action = "kill", target = "a-0" }]
   report_expected_failure(caller_count < 10, fmt::format("{} of 10 callers have returned after 20 s", caller_count));
 }
 
+// K206
+TEST(AudioFilledTrunk, AudioIsWholeSoonAfterAShortCut) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 8
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 40, capacity_mbit_s = 0.95, queue_ms = 20 }]
+calls = [{ name = "main", count = 10, from = "a", to = "b", access = { delay_ms = 20 } }]
+events = [{ at_s = 3, until_s = 3.8, action = "cut_link", between = ["a", "b"] }]
+windows = [{ name = "after", from_s = 4, until_s = 6 }]
+)",
+                                           "test.toml");
+  const double on_time_percent = Simulation(scenario, 1).finish_run()["windows"]["after"]["audio"]["on_time_percent"];
+  EXPECT_GE(on_time_percent, 70);
+  report_expected_failure(on_time_percent < 98, fmt::format("{:.1f}% of audio in 2 s after the cut", on_time_percent));
+}
+
 }  // namespace
 }  // namespace wovenline

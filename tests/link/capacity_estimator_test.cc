@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "common/random.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -97,6 +98,80 @@ TEST(CapacityEstimatorTest, SingleFastReportsAfterAnOutageDoNotRaiseTheCapacity)
     estimator.update_estimate(now, pool, {kAudioRate * 0.5, kAudioRate * 0.5, 80ms, /*follows_outage=*/true});
   }
   EXPECT_NEAR(estimator.get_capacity() / capacity, 1, 0.05);
+}
+
+// K1084. The flows have left a collapsed link, whose capacity was underestimated by a third.
+TEST(CapacityEstimatorTest, ProbeOfAVacatedBottleneckKeepsItsLimitUntilTheDisplacedFlowsFit) {
+  for (const bool has_recovered : {false, true}) {
+    CapacityEstimator estimator;
+    LanePool pool;
+    const DataRate displaced_rate = kAudioRate * 20;
+    const DataRate link_rate = has_recovered ? displaced_rate * 2 : kAudioRate * 1.5;
+    estimator.adopt_capacity(Instant{10s}, kAudioRate);
+    bool was_unlimited = false;
+    for (Instant now{10s}; now < Instant{16s} && !was_unlimited; now += kTrunkReportInterval) {
+      const DataRate send_rate = estimator.is_probing() ? estimator.get_send_rate() : kAudioRate * 0.2;
+      report_delivery(now, pool, send_rate, std::min(send_rate, link_rate));
+      estimator.update_estimate(now, pool, {{}, now < Instant{10100ms} ? displaced_rate : kAudioRate * 0.2, 80ms});
+      was_unlimited = estimator.get_capacity() == DataRate();
+    }
+    EXPECT_EQ(was_unlimited, has_recovered);
+  }
+}
+
+// K1080. Three lanes lose 25% in two overflows, 2 s apart. A fourth loses nothing in the second, and shares the first
+// if has_shared_loss. Returns whether that lane is exempt at the end.
+bool is_lossless_lane_exempt(bool has_shared_loss) {
+  LanePool pool;
+  for (Instant now{10s}; now < Instant{12900ms}; now += kTrunkReportInterval) {
+    const bool is_first_overflow = now < Instant{10500ms};
+    for (LaneId lane = 0; lane < 4; ++lane) {
+      const bool has_loss = is_first_overflow ? lane > 0 || has_shared_loss : lane > 0 && now >= Instant{12500ms};
+      const auto duration_us = static_cast<uint32_t>(kTrunkReportInterval.count());
+      const DeliverySample sample{.send_duration_us = duration_us,
+                                  .arrival_duration_us = duration_us,
+                                  .datagram_count = 8,
+                                  .delivered_bytes = has_loss ? 3000U : 4000U,
+                                  .lost_bytes = has_loss ? 1000U : 0U};
+      pool.add_report(now, lane << 8, {.samples = {sample}});
+    }
+    pool.update_exemptions(now);
+  }
+  return pool.list_lanes().front().is_exempt;
+}
+
+TEST(LanePoolTest, LaneThatHasSharedAnOverflowIsNotExemptedByOneWindowWithoutLoss) {
+  EXPECT_FALSE(is_lossless_lane_exempt(/*has_shared_loss=*/true));
+  EXPECT_TRUE(is_lossless_lane_exempt(/*has_shared_loss=*/false));
+}
+
+// The share of seeds on which a backoff starts within 16 reports of a change of the delay. get_delay maps the number
+// of reports since that change.
+double measure_backoff_share(const std::function<Duration(int)>& get_delay) {
+  constexpr int kRunCount = 50;
+  int backoff_count = 0;
+  for (int seed = 1; seed <= kRunCount; ++seed) {
+    Random random(seed);
+    CapacityEstimator estimator;
+    LanePool pool;
+    Instant now{10s};
+    for (int index = -40; index < 16 && !estimator.is_backing_off(); ++index, now += kTrunkReportInterval) {
+      // The rates of single reports vary, as video frames and batches do.
+      const DataRate rate = DataRate::from_mbit_s(7) * (0.7 + 0.6 * random.draw_fraction());
+      report_delivery(now, pool, rate, rate, get_delay(std::max(index, 0)));
+      estimator.update_estimate(now, pool, {kAudioRate, DataRate::from_mbit_s(9), 70ms});
+    }
+    backoff_count += estimator.is_backing_off() ? 1 : 0;
+  }
+  return static_cast<double>(backoff_count) / kRunCount;
+}
+
+// K1085
+TEST(CapacityEstimatorTest, SlowlyGrowingQueueIsExpectedToPassForLongerPaths) {
+  const double share = measure_backoff_share([](int index) { return index * 3ms; });
+  report_expected_failure(share < 1, "a backoff starts on a share of " + std::to_string(share) + " of the seeds");
+  EXPECT_EQ(measure_backoff_share([](int index) { return index * 20ms; }), 1);
+  EXPECT_EQ(measure_backoff_share([](int index) { return std::min(index, 2) * 30ms; }), 0);
 }
 
 struct SevereLossResult {

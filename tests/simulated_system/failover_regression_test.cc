@@ -53,6 +53,63 @@ INSTANTIATE_TEST_SUITE_P(
                     std::tuple("sibling_trunk_bypasses_a_narrowed_trunk", 1004, 4)),
     [](const auto& info) { return fmt::format("{}_{}", std::get<0>(info.param), std::get<1>(info.param)); });
 
+// K1082. The callers are in regions of their own, so they cannot bypass the only trunk.
+TEST(DeadEcmpMember, TrunkIsDialledFromAnotherPort) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 9
+warmup_s = 3
+regions = [{ name = "a", relays = 1 }, { name = "b", relays = 1 }, { name = "c", relays = 0 }, { name = "d", relays = 0 }]
+links = [{ between = ["a", "b"], delay_ms = 50 }, { between = ["a", "c"], delay_ms = 5 }, { between = ["b", "d"], delay_ms = 5 }]
+calls = [{ name = "main", count = 2, from = "c", to = "d", video_kbit_s = [] }]
+events = [{ at_s = 0, action = "set_link", between = ["a", "b"], ecmp_loss_percent = 100, ecmp_members = 16 }]
+windows = [{ name = "moved", from_s = 5, until_s = 7.5 }]
+)",
+                                           "test.toml");
+  EXPECT_GE(Simulation(scenario, 1).finish_run()["windows"]["moved"]["audio"]["on_time_percent"].get<double>(), 99.9);
+}
+
+// K1086 and K1087. The link holds about half of the calls. The parameter is its queue in ms.
+using LastingAudioOverload = testing::TestWithParam<int>;
+
+TEST_P(LastingAudioOverload, OldestCallsStayWhole) {
+  constexpr std::string_view kScenario = R"(seed = {}
+duration_s = 36
+warmup_s = 3
+regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
+links = [{{ between = ["a", "b"], delay_ms = 40 }}]
+calls = [{{ name = "old", count = 5, from = "a", to = "b", video_kbit_s = [], access = {{ delay_ms = 10 }} }},
+         {{ name = "young", count = 11, start_s = 15, from = "a", to = "b", video_kbit_s = [], access = {{ delay_ms = 10 }} }}]
+events = [{{ at_s = 19, action = "set_link", between = ["a", "b"], capacity_mbit_s = 0.7, queue_ms = {} }}]
+windows = [{{ name = "settled", from_s = 24, until_s = 35 }}]
+)";
+  constexpr int kSeedCount = 3;
+  double mean_percent = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    const Json report =
+        Simulation(parse_scenario(fmt::format(kScenario, seed, GetParam()), "test.toml"), 1).finish_run();
+    mean_percent +=
+        report["windows"]["settled"]["groups"]["old"]["audio"]["on_time_percent"].get<double>() / kSeedCount;
+  }
+  EXPECT_GE(mean_percent, 98);
+}
+
+INSTANTIATE_TEST_SUITE_P(FailoverRegression, LastingAudioOverload, testing::Values(40, 100, 200));
+
+// K723 and K1087. Audio fills 90% of the link, so callers that bypass its trunk would keep it overloaded.
+TEST(FullTrunkRecovery, CrashLeavesNoLastingOverload) {
+  constexpr std::string_view kScenario = R"(seed = {}
+duration_s = 24
+regions = [{{ name = "a", relays = 2 }}, {{ name = "b", relays = 2 }}]
+links = [{{ between = ["a", "b"], delay_ms = 35, capacity_mbit_s = 1.5 }}]
+calls = [{{ name = "main", count = 20, from = "a", to = "b", video_kbit_s = [300, 800], key_frames_on_demand = true }}]
+events = [{{ at_s = 10, until_s = 12, action = "kill", target = "a-0" }}]
+windows = [{{ name = "settled", from_s = 18, until_s = 23 }}]
+)";
+  for (const int seed : {2, 5, 10}) {
+    const Json report = Simulation(parse_scenario(fmt::format(kScenario, seed), "test.toml"), 1).finish_run();
+    EXPECT_GE(report["windows"]["settled"]["audio"]["on_time_percent"].get<double>(), 98) << "seed " << seed;
+  }
+}
+
 // Some seeds of these scenarios still break a promise, so the test bounds their number.
 using SecondFaultScenario = testing::TestWithParam<std::string>;
 

@@ -10,6 +10,8 @@ namespace {
 constexpr double kMinAudioCount = 5;
 // A relay polices reports to 35 a second.
 constexpr Duration kMinProbeInterval = 70ms;
+// A full trunk has told its callers by then that it sheds their audio.
+constexpr Duration kMaxCongestedOutage = 1500ms;
 
 }  // namespace
 
@@ -175,10 +177,23 @@ bool CandidatePairTable::is_route_silent() const {
          conditions_.is_peer_link_clear;
 }
 
+// The route loses audio behind a full trunk, and its relay's probes are answered. A pair that evades the shedding would
+// deliver, but only at the cost of other calls, which then follow it and keep the link overloaded.
+bool CandidatePairTable::awaits_congested_route() const {
+  const auto& [path, route] = selected_;
+  const bool is_too_slow = conditions_.is_audio_late || route->validator.get_estimate().delay > kMaxSafeDelay;
+  const bool is_lost = !route->has_receipt && !conditions_.is_audio_shed &&
+                       now_ - std::max(outage_start_time_, selection_time_) > kMaxCongestedOutage;
+  return path->has_route && !conditions_.is_route_suspect && !conditions_.is_starved_of_cpu && !is_too_slow &&
+         !is_lost && !evades_shedding(selected_);
+}
+
 void CandidatePairTable::recover_route() {
   const TimedPair replacement = std::exchange(replacement_, {});
   if (selected_.route->validator.is_valid() && !conditions_.is_starved_of_cpu) return;
   std::vector<Candidate> candidates = list_candidates();
+  if (awaits_congested_route())
+    std::erase_if(candidates, [this](const Candidate& candidate) { return evades_shedding(candidate); });
   // Such a link may cross the trunk's bottleneck, where nothing sheds it, or its cut, which it would flood afterwards.
   std::erase_if(candidates, [this](const Candidate& candidate) {
     const AccessPath& path = *candidate.path;

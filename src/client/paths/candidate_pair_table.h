@@ -100,6 +100,7 @@ class CandidatePairTable {
   bool is_likely_valid(const Candidate& candidate) const;
   bool has_lost_route_behind_full_trunk() const;
   bool is_route_silent() const;
+  bool awaits_congested_route() const;
   void recover_route();
   // Another relay of this caller's region that gets probes whatever the scope; null if there is no reason or relay.
   const AccessPath* find_sibling_to_probe() const;

@@ -110,7 +110,9 @@ void CallerSession::send_state(CallerLink& link, uint32_t heartbeat_sequence) {
     state.region_loss_percent = static_cast<uint8_t>(
         worker_.topology->get_region_loss_percent(worker_.shared.config.self.id, caller_relays_.front()));
   }
-  state.is_route_direct = service_.trunk_congested && !route_.empty() && count_region_crossings() <= 1;
+  // A caller that bypassed the delay of a route that sheds audio would take the capacity of the older calls.
+  state.is_route_direct =
+      service_.trunk_congested && !route_.empty() && count_region_crossings() <= 1 && route_limit_ >= kFirstCopyRank;
   state.is_relay_busy = worker_.cpu.is_busy();
   link.get_policy().set_relay_busy(state.is_relay_busy);
   add_clock_reading(state, heartbeat_sequence);

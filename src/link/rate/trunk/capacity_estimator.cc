@@ -227,8 +227,9 @@ CapacityEstimator::Phase CapacityEstimator::choose_phase(Instant now, const Lane
     case Phase::kProbe:
       if (evidence > kProbeEndEvidence) return Phase::kHold;
       // The copies for severe loss need a multiple of the media's cost at once.
-      if ((evidence < kMinHoldEvidence && get_fit().random_loss > kMaxUsualLoss) ||
-          capacity_ >= std::max(needs_.media_cost, probe_start_capacity_) * kSufficientHeadroom)
+      if (evidence < kMinHoldEvidence && get_fit().random_loss > kMaxUsualLoss) return Phase::kUnlimited;
+      // The flows that have left return at once to a region pair without a limit, so it must have room for them too.
+      if (capacity_ >= std::max(std::max(needs_.media_cost, probe_start_capacity_) * kSufficientHeadroom, peak_demand_))
         return Phase::kUnlimited;
       return is_capacity_ample ? Phase::kHold : phase_;
   }

@@ -1,6 +1,8 @@
 #include "link/rate/trunk/lane_pool.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "common/limit_counter.h"
 
@@ -31,6 +33,10 @@ constexpr Duration kMinCongestedQueueDelay = 10ms;
 constexpr Duration kExemptionWindow = 250ms;
 // A lane that was congested is not exempted for this long. The others may still be reporting a queue that has drained.
 constexpr Duration kCongestionMemory = 1s;
+// A short queue drops in bursts, which can miss one lane for a whole window. So a lane that is exempted for its loss
+// must also have under this share of the other lanes' loss over the whole congestion, weighted with this half-life.
+constexpr double kMaxExemptLongTermShare = 0.3;
+constexpr Duration kLongTermLossHalfLife = 5s;
 
 bool is_congested(const Delivery& lane) {
   return lane.get_loss() > kMinCongestedLoss || lane.queue_delay > kMinCongestedQueueDelay;
@@ -61,6 +67,7 @@ void LanePool::add_report(Instant now, LaneId id, const TrunkReport& report) {
   lane.report.round_trip_rise = report.round_trip_rise;
 
   lane.report.demand = report.demand;
+  lane.report.backlog_bytes = report.backlog_bytes;
   lane.report.overhead = report.overhead;
   if (!report.offered_rates.empty()) lane.report.offered_rates = report.offered_rates;
   for (const DeliverySample& sample : report.samples) {
@@ -138,6 +145,7 @@ PoolLoad LanePool::sum_load() const {
     const uint32_t far_relay = static_cast<uint32_t>(id) >> 8;
     if (lane.report.is_overdue && !load.overdue_relays.contains(far_relay)) load.overdue_relays.push_back(far_relay);
     load.demand += lane.report.demand;
+    load.backlog_bytes += lane.report.backlog_bytes;
     load.overhead += lane.report.overhead;
     weighted_seconds += lane.report.demand.get_bytes_in(lane.report.round_trip_time);
   }
@@ -148,11 +156,19 @@ PoolLoad LanePool::sum_load() const {
 void LanePool::update_exemptions(Instant now) {
   const SampleRange range{now - kExemptionWindow};
   Delivery shared;
+  Delivery total;
   for (const auto& [id, lane] : lanes_) {
-    if (const Delivery own = sum_lane(lane, range, {}); is_congested(own)) add_delivery(shared, own);
+    const Delivery own = sum_lane(lane, range, {});
+    add_delivery(total, own);
+    if (is_congested(own)) add_delivery(shared, own);
   }
+  const Duration elapsed = now - std::exchange(exemption_update_time_, now);
+  const double decay = std::exp2(-to_seconds(elapsed) / to_seconds(kLongTermLossHalfLife));
   for (auto& [id, lane] : lanes_) {
     const Delivery own = sum_lane(lane, range, {});
+    const double other_loss = (total.lost_bytes - own.lost_bytes) / (total.sent_bytes - own.sent_bytes + 1);
+    lane.lost_bytes = lane.lost_bytes * decay + own.lost_bytes;
+    lane.expected_lost_bytes = lane.expected_lost_bytes * decay + own.sent_bytes * other_loss;
     if (own.datagram_count < kMinDatagramCount) continue;
     // Small datagrams pass a full queue or a policer more easily, so they count by their bytes.
     const double datagram_count =
@@ -160,7 +176,8 @@ void LanePool::update_exemptions(Instant now) {
     const bool lacks_loss = shared.get_loss() > kMinConclusiveLoss &&
                             shared.get_loss() * shared.datagram_count >= kMinExpectedLossCount &&
                             shared.get_loss() * datagram_count >= kMinExpectedLossCount &&
-                            own.get_loss() < shared.get_loss() * kMaxExemptShare;
+                            own.get_loss() < shared.get_loss() * kMaxExemptShare &&
+                            lane.lost_bytes < lane.expected_lost_bytes * kMaxExemptLongTermShare;
     const bool lacks_queue = shared.queue_delay >= kMinConclusiveQueueDelay &&
                              to_seconds(own.queue_delay) < to_seconds(shared.queue_delay) * kMaxExemptShare;
     const bool covers_range = to_seconds(own.duration) >= to_seconds(shared.duration) * kMinCoveredShare;
@@ -172,7 +189,10 @@ void LanePool::update_exemptions(Instant now) {
 
 void LanePool::clear_evidence() {
   congested_trunks_ = {};
-  for (auto& [id, lane] : lanes_) lane.is_exempt = false;
+  for (auto& [id, lane] : lanes_) {
+    lane.is_exempt = false;
+    lane.lost_bytes = lane.expected_lost_bytes = 0;
+  }
 }
 
 bool LanePool::is_bottleneck_shared() const {

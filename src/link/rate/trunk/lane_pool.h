@@ -45,6 +45,7 @@ struct PoolLoad {
   PriorityRates offered;
   DataRate demand;
   DataRate overhead;
+  double backlog_bytes = 0;
   // The mean, weighted by demand.
   Duration round_trip_time{};
   Duration max_round_trip_rise{};
@@ -80,6 +81,9 @@ class LanePool {
     Instant report_time;
     std::deque<TimedSample> samples;
     Instant congestion_time = kDistantPast;
+    // Decaying sums over the present congestion: what the lane has lost, and what it would at the other lanes' loss.
+    double lost_bytes = 0;
+    double expected_lost_bytes = 0;
     bool is_exempt = false;
   };
 
@@ -88,6 +92,7 @@ class LanePool {
 
   std::map<LaneId, Lane> lanes_;
   InlineVector<LaneId, 2> congested_trunks_;
+  Instant exemption_update_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

@@ -134,6 +134,12 @@ bool RegionPairController::has_call_burst(const PoolLoad& load) const {
   return new_rate > std::max(estimator_.get_deliverable_rate() * kMinBurstShare, kMinBurstRate);
 }
 
+// While audio is shed, the lanes pace the rest. An excess then waits in them, and shows on the link as no deficit.
+Duration RegionPairController::get_audio_delay(const PoolLoad& load) const {
+  return estimator_.get_queue_delay() +
+         (allocation_.has_capacity() ? allocation_.capacity.get_time_for(load.backlog_bytes) : 0us);
+}
+
 // An estimate can be wrong, so audio is shed only while less than the admitted audio is seen to arrive.
 Priority RegionPairController::find_protected_limit(Instant now, const PoolLoad& load) {
   const DataRate audio_rate = get_admitted_audio_rate(load);
@@ -161,11 +167,13 @@ Priority RegionPairController::find_protected_limit(Instant now, const PoolLoad&
       has_deficit &&
       deficit_time_ - deficit_start_time_ >= (may_be_transient ? transient_duration : kMinDeficitDuration) &&
       (is_held || pool_.sum_delivery({deficit_start_time_}).datagram_count >= kMinDeficitDatagramCount);
-  // Once established audio is shed, any overflow confirms the estimate.
+  // Once established audio is shed, any overflow confirms the estimate. Once all new calls are, a standing delay does.
   const bool is_still_overloaded = allocation_.priority_limit < kEstablishedAudioLimit &&
                                    paced.queue_delay < kLongQueueDelay &&
                                    paced.get_loss() > random_loss + kMinDeficit / 2;
-  if (is_overload || is_still_overloaded) return 0;
+  const bool is_still_delayed = allocation_.priority_limit <= kEstablishedAudioLimit && !estimator_.is_competing() &&
+                                get_audio_delay(load) > kStandingQueueDelay;
+  if (is_overload || is_still_overloaded || is_still_delayed) return 0;
   return has_call_burst(load) || allocation_.priority_limit < kOriginalAudioLimit ? kEstablishedAudioLimit
                                                                                   : kOriginalAudioLimit;
 }
@@ -181,8 +189,7 @@ Priority RegionPairController::choose_priority_limit(Instant now, const PoolLoad
     return std::min(allocation_.priority_limit, kEstablishedAudioLimit);
   }
   const double media_share = 1 / get_repair_cost_factor(estimator_.get_path_loss());
-  const double drain_share =
-      std::min(to_seconds(estimator_.get_queue_delay()) / to_seconds(kDrainTime), kMaxDrainShare);
+  const double drain_share = std::min(to_seconds(get_audio_delay(load)) / to_seconds(kDrainTime), kMaxDrainShare);
   const double audio_share = media_share * (1 - std::min(estimator_.get_path_loss(), kMaxLossMargin));
   // Overhead is mostly the redundancy of audio, which precedes video and yields to other audio.
   const auto find_limit = [&](double video_utilization, double audio_utilization) {

@@ -21,6 +21,8 @@ class RegionPairController {
   }
   bool follows_outage(Instant now) const;
   bool has_call_burst(const PoolLoad& load) const;
+  // In the bottleneck's queue and in the lanes' backlogs.
+  Duration get_audio_delay(const PoolLoad& load) const;
   // Media below the result is carried whatever the capacity.
   Priority find_protected_limit(Instant now, const PoolLoad& load);
   Priority choose_priority_limit(Instant now, const PoolLoad& load);

@@ -69,11 +69,13 @@ struct TrunkReport {
   bool is_overdue = false;
   // Of the newest acknowledgement, above round_trip_time.
   Duration round_trip_rise{};
+  // What waits for the lane's pacer. Zero unless the allocation sheds audio.
+  uint32_t backlog_bytes = 0;
 
   auto tie_fields() {
     return std::tuple(field<1>(samples), field<2, AsMilliseconds>(round_trip_time), field<3>(demand),
                       field<4>(overhead), field<5>(known_capacity), field<6>(offered_rates), field<7>(is_overdue),
-                      field<8, AsMilliseconds>(round_trip_rise));
+                      field<8, AsMilliseconds>(round_trip_rise), field<9>(backlog_bytes));
   }
 
   bool may_be_congested() const { return is_overdue || (!samples.empty() && samples.back().may_be_congested()); }

@@ -59,7 +59,9 @@ std::optional<TrunkReport> TrunkReporter::take_due_report(const LinkSummary& sum
       .known_capacity = allocation.capacity,
       .offered_rates = std::exchange(has_unreported_load_, false) ? offered_.list_rates() : std::vector<BinRate>(),
       .is_overdue = is_overdue,
-      .round_trip_rise = round_trip_rise_};
+      .round_trip_rise = round_trip_rise_,
+      .backlog_bytes =
+          allocation.priority_limit < kOriginalAudioLimit ? static_cast<uint32_t>(summary.backlog_bytes) : 0};
 }
 
 void TrunkReporter::update_load(const LinkSummary& summary, const TrunkAllocation& allocation) {

@@ -1,0 +1,17 @@
+# K1080: a false exemption hid a full link, and all flows rushed onto it
+
+Found by a model-run trace of generated cable cuts. All figures are simulated.
+
+**How it showed.** Seconds after a cut had settled, dozens of flows lost 0.2 s of audio at once. One of 12 generated cuts had 7.1% of bad windows from 10 s after the cut.
+
+**Cause.** The overflow of a short queue missed one lane for 250 ms, so the controller exempted it, and called the bottleneck not shared. The ingresses then knew no bottleneck on the pair's
+other trunks. They moved all flows there that lacked video, up to three times the capacity.
+
+**Fix.** An exemption by loss also needs under 30% of the other lanes' loss over the whole congestion, with a half-life of 5 s. At the onset the two measures are the same, so a capped host is found as soon as before.
+
+**Test.** `LanePoolTest.LaneThatHasSharedAnOverflow...` fails without the fix. The original scenario, played for 64 s, has no exemption and no rush.
+
+**Cost.** A lane that leaves a shared bottleneck, as after a route change, stays paced for some seconds longer. That was not measured.
+
+**What remains.** That scenario has queues of 5 ms, under two datagrams. Single flows there lost up to a fifth of their audio for tens of seconds, which left 2.4% of bad windows. It was not traced.
+Four busier cuts of 50 s, with 75 to 104 calls, had no bad window from 10 s after the cut, and 1.5 to 2.6 moves per flow. They were run only with the fix.
