@@ -1,5 +1,7 @@
 #include "relay/cpu_budget.h"
 
+#include "wire/caller_cost.h"
+
 namespace wovenline {
 namespace {
 
@@ -9,8 +11,12 @@ constexpr double kLoadSmoothing = 0.1;
 // variation of the host's speed.
 constexpr double kShedUtilization = 0.95;
 constexpr double kRestoreUtilization = 0.9;
-// Leaves room for callers that are invited and do not show in the demand yet.
+// Leaves room for the copies and replays of the callers that move here.
 constexpr double kMaxInvitingUtilization = 0.7;
+// An invited caller moves within a few round trips, and the demand then follows within its memory of 250 ms.
+constexpr Duration kInvitationMemory = 1s;
+// A smaller reservation would decay into slow denormal numbers.
+constexpr double kMinInvitedCores = 1e-6;
 // Below this, a long queue is the result of a stall, and the worker can afford the probes and duplicates of all its
 // callers. Announcing an overload would only delay their failover if it crashed next.
 constexpr double kMinOverloadUtilization = 0.1;
@@ -67,7 +73,8 @@ bool CpuBudget::record_load(Instant now, const LoadSample& sample) {
   recovery.set_capacity(estimate.supply_cores,
                         is_shedding() || sample.has_backlog() ? 1 : std::min(estimate.get_utilization(), 1.0),
                         is_overloaded(now) ? 0ms : kMinRecoveryBurstTime);
-  invitations_.set_capacity(estimate.supply_cores, std::min(estimate.get_utilization(), 1.0));
+  invited_cores_ *= std::max(1 - to_seconds(sample.interval) / to_seconds(kInvitationMemory), 0.0);
+  if (invited_cores_ < kMinInvitedCores) invited_cores_ = 0;
   // A caller asks an overloaded standby nothing for seconds.
   const bool has_overload_ended = std::exchange(was_overloaded_, is_overloaded(now)) && !was_overloaded_;
   return service_ != previous_service || has_overload_ended;
@@ -137,8 +144,11 @@ PassPacing CpuBudget::get_pacing() const {
 }
 
 bool CpuBudget::try_invite_caller(Instant now) {
-  return !is_shedding() && get_estimate().get_utilization() < kMaxInvitingUtilization && !is_overloaded(now) &&
-         invitations_.try_spend(now, CpuWork::kInvitation);
+  const CpuEstimate& estimate = get_estimate();
+  const double max_cores = kMaxInvitingUtilization * std::min(estimate.supply_cores, estimate.allowed_cores);
+  if (is_shedding() || is_overloaded(now) || estimate.demand_cores + invited_cores_ >= max_cores) return false;
+  invited_cores_ += estimate.cost_factor * (CpuTime(estimate_caller_cost({}, {})) / 1s);
+  return true;
 }
 
 }  // namespace wovenline

@@ -34,7 +34,7 @@ class CpuBudget {
   bool allows_copies(Instant now) {
     return get_limit() == kNoPriorityLimit && backlog_start_time_ == kNever && recovery.has_budget(now, CpuWork::kCopy);
   }
-  // Sets CPU aside for a caller that another relay sheds. The rate of these follows the spare CPU.
+  // Reserves the CPU for the audio of a caller that another relay sheds. Returns false without spare CPU.
   bool try_invite_caller(Instant now);
 
   // The limit for one call, and the highest for any.
@@ -75,8 +75,8 @@ class CpuBudget {
 
   CpuEstimator estimator_;
   CpuDemand demand_;
-  // Apart from recovery, since the copies of callers that have audio must not keep out those that have none.
-  RecoveryBudget invitations_;
+  // Reserved for invited callers that do not show in the demand yet.
+  double invited_cores_ = 0;
   bool was_overloaded_ = false;
   double load_ = 0;
   bool is_busy_ = false;

@@ -122,5 +122,11 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple("tests/known_issues/scenarios/stalls_during_a_cpu_shortage_hit_all_calls.toml", 6, 3)),
     [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });
 
+INSTANTIATE_TEST_SUITE_P(
+    OtherSeeds, FormerIssue,
+    testing::Values(
+        std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml", 20, 3)),
+    [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });
+
 }  // namespace
 }  // namespace wovenline

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "wire/caller_cost.h"
+
 namespace wovenline {
 namespace {
 
@@ -373,16 +375,19 @@ TEST_F(CpuBudgetTest, ShedsCallsWhileAllTheirPacketsExpire) {
   EXPECT_LE(count_carried_calls(), 0.7 * kCallCount);
 }
 
-TEST_F(CpuBudgetTest, InvitesCallersAtARateThatFollowsItsSpareCpu) {
+// Each count also shows that the reservations of the previous one have expired.
+TEST_F(CpuBudgetTest, InvitesAtOnceAsManyCallersAsFitItsSpareCpu) {
   const auto count_invitations = [&](double load) {
-    run_for(3s, load);
+    run_for(6s, load);
     int count = 0;
-    for (const Instant end_time = now + 1s; now < end_time; now += 1ms) count += budget.try_invite_caller(now) ? 1 : 0;
+    while (count < 10'000 && budget.try_invite_caller(now)) ++count;
     return count;
   };
-  const int busy_count = count_invitations(0.6);
-  EXPECT_GT(busy_count, 0);
-  EXPECT_NEAR(count_invitations(0.1), 2 * busy_count, 0.1 * busy_count);
+  const double caller_cores = CpuTime(estimate_caller_cost({}, {})) / 1s;
+  for (const double load : {0.6, 0.1, 0.4}) {
+    const double expected_cores = 0.7 - load;
+    EXPECT_NEAR(count_invitations(load) * caller_cores, expected_cores, 0.05 * expected_cores) << "load " << load;
+  }
   EXPECT_EQ(count_invitations(0.8), 0);
 }
 

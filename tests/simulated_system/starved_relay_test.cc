@@ -74,6 +74,20 @@ TEST(StarvedRelay, CallsThatLeaveASheddingRelayDoNotKeepUsingIt) {
   for (const uint64_t seed : {11, 20, 103, 110}) expect_no_breach(load_scenario(path, seed));
 }
 
+// The pause moves all callers to a-1, which sheds about 25. a-0 then has the CPU for all of them at their first request.
+TEST(StarvedRelay, StandbyWithSpareCpuInvitesAllShedCallersWithinASecond) {
+  const std::string text = R"(duration_s = 9
+warmup_s = 4
+mesh = { control_nodes = 1 }
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "main", count = 150, from = "a", to = "b" }]
+events = [{ at_s = 1, action = "limit_cpu", target = "*", load_percent = 200 }, { at_s = 4, until_s = 4.3, action = "pause", target = "a-0" }]
+expect = { "audio.max_gap_ms" = { max = 1000 } })";
+  for (const std::string seed : {"20", "208"})
+    expect_no_breach(parse_scenario("seed = " + seed + "\n" + text, "test.toml"));
+}
+
 // On these seeds the relays noticed their quota just after a periodic check.
 TEST(StarvedRelay, BurstOfCallsEndsAtAHiddenQuota) {
   const std::string path = WOVENLINE_SOURCE_DIR "/tests/independent/reproductions/call_burst_overloads_relay_cpu.toml";
