@@ -28,6 +28,8 @@ constexpr Duration kQueueHorizon = 300ms;
 constexpr double kMinDrainUtilization = 0.7;
 // Drops end this far below kMaxQueueDelay without waiting for the next sample.
 constexpr Duration kMinDropDelay = 80ms;
+// A worker has caught up if its last datagram has waited for less than this.
+constexpr Duration kMaxCaughtUpDelay = 10ms;
 // A backlog is standing if it ends a period above this share of its longest delay.
 constexpr Duration kBacklogPeriod = 700ms;
 constexpr double kDrainedShare = 0.75;
@@ -88,8 +90,14 @@ bool CpuBudget::track_backlog(Instant now, Duration delay) {
   return delay > kDrainedShare * std::exchange(max_backlog_delay_, delay);
 }
 
+// A worker that has caught up with its socket has the time to tell a shortage from consecutive stalls.
+double CpuBudget::get_shedding_supply(Duration delay) const {
+  const bool has_caught_up = delay < kLongQueueDelay && socket_delay_ < kMaxCaughtUpDelay;
+  return has_caught_up ? estimator_.get_confirmed_supply() : get_estimate().supply_cores;
+}
+
 void CpuBudget::shed_excess(Instant now, Duration delay) {
-  const double supply = get_estimate().supply_cores;
+  const double supply = get_shedding_supply(delay);
   double target_work = estimator_.get_max_work(kShedUtilization * supply);
   // A queue that does not drain proves that the carried flows take the whole supply, whatever the model predicts.
   const bool is_standing = track_backlog(now, delay);
@@ -128,7 +136,7 @@ void CpuBudget::restore_flows(Instant now) {
 void CpuBudget::update_drop_limit(Instant now, Duration delay) {
   drop_limit_ = kLevelCount;
   if (backlog_start_time_ == kNever || demand_.is_flooded()) return;
-  const double cores = get_max_utilization(delay) * get_estimate().supply_cores;
+  const double cores = get_max_utilization(delay) * get_shedding_supply(delay);
   drop_limit_ = demand_.find_drop_limit(estimator_.get_max_work(cores), {service_.limit, is_overloaded(now)});
   if (!service_.pairs_audio) drop_limit_ = std::max(drop_limit_, kAudioLevelCount);
 }

@@ -69,6 +69,7 @@ class CpuBudget {
   bool is_shedding() const { return service_ != CpuService{}; }
   // Returns true at the end of each period in which the backlog has not drained.
   bool track_backlog(Instant now, Duration delay);
+  double get_shedding_supply(Duration delay) const;
   void shed_excess(Instant now, Duration delay);
   void restore_flows(Instant now);
   void update_drop_limit(Instant now, Duration delay);

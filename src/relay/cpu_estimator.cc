@@ -28,6 +28,10 @@ constexpr uint64_t kMaxIgnoredStallCount = 3;
 constexpr Duration kMaxIgnoredStallTime = 500ms;
 // One sample can exceed a quota by less than this factor.
 constexpr double kMinSupplyGain = 1.4;
+// Short stalls in three consecutive samples look like a quota. A drop of the supply is confirmed after the first number
+// of further samples, and can be refuted for the second.
+constexpr uint64_t kDropConfirmationSampleCount = 3;
+constexpr uint64_t kMaxRefutableDropSampleCount = 8;
 
 void smooth_value(double& mean, double value, Duration interval, Duration memory) {
   mean = std::lerp(value, mean, std::exp(-to_seconds(interval) / to_seconds(memory)));
@@ -51,13 +55,27 @@ void CpuEstimator::record_sample(const LoadSample& sample, bool is_shedding) {
                         (sample.is_saturated() && cpu_use < kMaxStalledShare * estimate_.demand_cores);
   stall_count_ = is_stall ? stall_count_ + 1 : 0;
   stall_duration_ = is_stall ? stall_duration_ + std::min(sample.interval, kMaxIgnoredStallTime / 2) : 0us;
-  if (!is_shedding || sample.is_saturated()) measure_supply(sample, weight);
+  if (check_supply_drop(cpu_use) || !is_shedding || sample.is_saturated()) measure_supply(sample, weight);
   smooth_value(work_, sample.work / sample.interval, weight, kDemandMemory);
   may_have_gained_supply_ = cpu_use > kMinSupplyGain * estimate_.supply_cores;
   history_.record_sample(sample, weight);
   estimate_.recurring_supply_cores = history_.get_recurring_supply();
   estimate_.allowed_cores = sample.allowed_cores;
   estimate_.demand_cores = get_pass_cores() + estimate_.cost_factor * work_;
+}
+
+double CpuEstimator::get_confirmed_supply() const {
+  if (!supply_drop_ || supply_drop_->sample_count >= kDropConfirmationSampleCount) return estimate_.supply_cores;
+  return std::max(compute_supply(supply_drop_->cpu_use, supply_drop_->load), estimate_.supply_cores);
+}
+
+bool CpuEstimator::check_supply_drop(double cpu_use) {
+  if (supply_drop_ && ++supply_drop_->sample_count > kMaxRefutableDropSampleCount) supply_drop_.reset();
+  if (!supply_drop_ || cpu_use <= kMinSupplyGain * estimate_.supply_cores) return false;
+  cpu_use_ = supply_drop_->cpu_use;
+  load_ = supply_drop_->load;
+  supply_drop_.reset();
+  return true;
 }
 
 void CpuEstimator::measure_supply(const LoadSample& sample, Duration weight) {
@@ -76,6 +94,7 @@ void CpuEstimator::measure_supply(const LoadSample& sample, Duration weight) {
   const auto [min_supply, max_supply] = std::ranges::minmax(recent_supplies_);
   estimate_.supply_cores = std::clamp(mean_supply, min_supply / kSupplyTolerance, max_supply * kSupplyTolerance);
   if (estimate_.supply_cores == mean_supply) return;
+  if (estimate_.supply_cores < mean_supply && !supply_drop_) supply_drop_ = SupplyDrop{cpu_use_, load_};
   estimate_.supply_cores = std::min(estimate_.supply_cores, get_median_supply());
   load_ = sample.load;
   cpu_use_ = estimate_.supply_cores * std::max(get_runnable_share(load_), cpu_use);

@@ -1,6 +1,8 @@
 // Measures what one worker's work costs on this host, and the CPU that it gets.
 #pragma once
 
+#include <optional>
+
 #include "relay/load_meter.h"
 #include "relay/relay_status.h"
 #include "relay/supply_history.h"
@@ -12,6 +14,8 @@ class CpuEstimator {
   // A worker that is_shedding stays below its quota, so only its saturated samples show the supply.
   void record_sample(const LoadSample& sample, bool is_shedding = false);
   const CpuEstimate& get_estimate() const { return estimate_; }
+  // The supply without a drop in the last few samples, which consecutive stalls can have caused.
+  double get_confirmed_supply() const;
   // The work, in cores at the costs of cpu_work.h, that takes cores on this host at full batching.
   double get_max_work(double cores) const { return (cores - get_pass_cores()) / estimate_.cost_factor; }
   // The last sample got far more than the supply.
@@ -20,12 +24,21 @@ class CpuEstimator {
  private:
   // Newest first.
   using RecentSupplies = std::array<double, 3>;
+  // The smoothed values that a sudden drop of the supply has replaced.
+  struct SupplyDrop {
+    double cpu_use = 0;
+    double load = 0;
+    // Since the drop.
+    uint64_t sample_count = 0;
+  };
 
   // The longest interval of passes that leaves no backlog.
   static constexpr CpuTime kFullBatchingInterval = 30ms;
 
   double get_pass_cores() const { return pass_factor_ * (get_cpu_cost(CpuWork::kPass) / kFullBatchingInterval); }
   double get_median_supply() const;
+  // Returns whether a sample with cpu_use has refuted and undone the recent drop.
+  bool check_supply_drop(double cpu_use);
   void measure_supply(const LoadSample& sample, Duration weight);
   void fit_factors(const LoadSample& sample);
 
@@ -43,6 +56,7 @@ class CpuEstimator {
   Duration stall_duration_{};
   RecentSupplies recent_supplies_{1, 1, 1};
   RecentSupplies stalled_supplies_{1, 1, 1};
+  std::optional<SupplyDrop> supply_drop_;
 };
 
 }  // namespace wovenline

@@ -124,8 +124,8 @@ INSTANTIATE_TEST_SUITE_P(
 
 INSTANTIATE_TEST_SUITE_P(
     OtherSeeds, FormerIssue,
-    testing::Values(
-        std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml", 20, 3)),
+    testing::Values(std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml",
+                               20, 3)),
     [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });
 
 }  // namespace

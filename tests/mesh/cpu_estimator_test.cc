@@ -42,6 +42,15 @@ TEST(CpuEstimatorTest, SupplyFollowsThreeLongSamplesOfAStarvedWorker) {
   EXPECT_LT(record_samples(estimator, starved_sample, 1).supply_cores, 0.01);
 }
 
+TEST(CpuEstimatorTest, DropOfTheSupplyIsUndoneByASampleThatGetsFarMore) {
+  CpuEstimator estimator;
+  record_samples(estimator, make_sample(0.2, 0.8));
+  EXPECT_LT(record_samples(estimator, {.interval = 60ms, .cpu_time = 10ms, .load = 1}, 3).supply_cores, 0.2);
+  EXPECT_GT(estimator.get_confirmed_supply(), 0.5);
+  estimator.record_sample(make_sample(0.3, 1), true);
+  EXPECT_GT(estimator.get_estimate().supply_cores, 0.5);
+}
+
 TEST(CpuEstimatorTest, CheapPassesAtALowLoadDoNotMakeCallersLookCheap) {
   CpuEstimator estimator;
   EXPECT_GT(record_samples(estimator, make_sample(0.01, 1, 0.2, 1)).cost_factor, 0.9);

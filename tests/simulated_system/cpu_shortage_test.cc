@@ -83,6 +83,22 @@ expect = { "audio.whole_call_percent" = { min = 60 } })",
                                 150, 2);
 }
 
+// The relays have the CPU for all flows. On these seeds, stalls fall into three consecutive load samples.
+TEST(CpuShortage, ConsecutiveShortStallsShedNoBaseLayer) {
+  const std::string text = R"(
+duration_s = 12
+mesh = { control_nodes = 1 }
+regions = [{ name = "a", relays = 2 }, { name = "b", relays = 2 }]
+links = [{ between = ["a", "b"], delay_ms = 30 }]
+calls = [{ name = "voice", from = "a", to = "b", count = 100, video_kbit_s = [], access = { delay_ms = 22, jitter_ms = 12, loss_percent = 2 } },
+         { name = "video", from = "a", to = "b", count = 30, video_kbit_s = [300, 500], access = { delay_ms = 25, jitter_ms = 15, loss_percent = 1.5 } }]
+events = [{ at_s = 1, action = "limit_cpu", target = "*", load_percent = 120 },
+          { at_s = 2, until_s = 10, action = "stall", target = "*", percent = 20, stall_ms = 50 }]
+expect = { "video0.complete_frame_percent" = { min = 96 }, "audio.whole_call_percent" = { min = 100 } })";
+  for (const std::string seed : {"1", "4"})
+    expect_success(Simulation(parse_scenario("seed = " + seed + text, "test.toml"), 1).finish_run());
+}
+
 TEST(CpuShortage, PairedAudioKeepsAllCallsOfAModerateOverload) {
   Simulation simulation(parse_scenario(R"(duration_s = 7
 warmup_s = 2

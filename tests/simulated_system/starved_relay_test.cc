@@ -74,7 +74,8 @@ TEST(StarvedRelay, CallsThatLeaveASheddingRelayDoNotKeepUsingIt) {
   for (const uint64_t seed : {11, 20, 103, 110}) expect_no_breach(load_scenario(path, seed));
 }
 
-// The pause moves all callers to a-1, which sheds about 25. a-0 then has the CPU for all of them at their first request.
+// The pause moves all callers to a-1, which sheds about 25. a-0 then has the CPU for all of them at their first
+// request.
 TEST(StarvedRelay, StandbyWithSpareCpuInvitesAllShedCallersWithinASecond) {
   const std::string text = R"(duration_s = 9
 warmup_s = 4
