@@ -26,6 +26,10 @@ constexpr double kMaxStalledShare = 0.2;
 constexpr uint64_t kMaxIgnoredStallCount = 3;
 // A worker with very little CPU has long passes, so six of its samples would take over a second.
 constexpr Duration kMaxIgnoredStallTime = 500ms;
+// A stalled sample shows starvation if its repeated_delay exceeds both the first value, and the time that its work
+// takes at the known supply times the second.
+constexpr Duration kMinStarvationDelay = 20ms;
+constexpr double kMinStarvationSlowdown = 5;
 // One sample can exceed a quota by less than this factor.
 constexpr double kMinSupplyGain = 1.4;
 // Short stalls in three consecutive samples look like a quota. A drop of the supply is confirmed after the first number
@@ -88,6 +92,9 @@ void CpuEstimator::measure_supply(const LoadSample& sample, Duration weight) {
   if (stall_count_ > 0) push_supply(stalled_supplies_);
   if (stall_count_ >= stalled_supplies_.size() && stall_duration_ >= kMaxIgnoredStallTime)
     recent_supplies_ = stalled_supplies_;
+  if (stall_count_ > 0 && sample.repeated_delay > kMinStarvationDelay &&
+      estimate_.supply_cores * sample.repeated_delay > kMinStarvationSlowdown * sample.cpu_time)
+    recent_supplies_.fill(stalled_supplies_.front());
   smooth_value(cpu_use_, cpu_use, weight, kSupplyMemory);
   smooth_value(load_, sample.load, weight, kSupplyMemory);
   const double mean_supply = compute_supply(cpu_use_, load_);

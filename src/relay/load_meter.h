@@ -42,6 +42,8 @@ struct LoadSample {
   Duration queue_growth{};
   // The worker polled without sleeping, so cpu_time is all that it could get.
   bool is_probe = false;
+  // The longest time by which one pass both started late and lasted. A single stall causes only one of the two.
+  Duration repeated_delay{};
 
   double get_drop_share() const {
     return static_cast<double>(dropped_count) / std::max<uint64_t>(dropped_count + received_count, 1);
@@ -96,6 +98,7 @@ class LoadMeter {
  private:
   Duration receive_batch_delay_;
   Instant pass_start_time_;
+  Instant pass_end_time_ = kNever;
   Instant first_arrival_time_ = kNever;
   // The arrival time up to which the socket has been read, and its age at the end of the last sample.
   Instant read_position_;
@@ -110,6 +113,7 @@ class LoadMeter {
   CpuTime work_{};
   uint64_t pass_count_ = 0;
   Duration idle_time_{};
+  Duration repeated_delay_{};
   Duration min_queue_delay_ = Duration::max();
   uint64_t received_count_ = 0;
   uint64_t event_count_ = 0;

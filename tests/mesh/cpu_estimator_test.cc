@@ -42,6 +42,23 @@ TEST(CpuEstimatorTest, SupplyFollowsThreeLongSamplesOfAStarvedWorker) {
   EXPECT_LT(record_samples(estimator, starved_sample, 1).supply_cores, 0.01);
 }
 
+// Each pass uses 100 us of CPU time.
+double estimate_supply_after_pass(Duration start_delay, Duration pass_duration) {
+  CpuEstimator estimator;
+  record_samples(estimator, make_sample(0.01, 1));
+  LoadMeter meter(Instant{}, kDefaultReceiveBatchDelay);
+  const Instant start_time = meter.begin_wait(Instant{}, Instant{1ms}).end_time + start_delay;
+  meter.begin_pass(start_time);
+  EXPECT_TRUE(meter.end_pass(start_time + pass_duration, 0));
+  return record_samples(estimator, meter.take_sample(start_time + pass_duration, 100us, 0), 1).supply_cores;
+}
+
+TEST(CpuEstimatorTest, SupplyFollowsOneSampleWithTwoLongWaitsButNotOneStall) {
+  EXPECT_LT(estimate_supply_after_pass(100ms, 100ms), 0.01);
+  EXPECT_GT(estimate_supply_after_pass(200ms, 100us), 0.5);
+  EXPECT_GT(estimate_supply_after_pass(0ms, 200ms), 0.5);
+}
+
 TEST(CpuEstimatorTest, DropOfTheSupplyIsUndoneByASampleThatGetsFarMore) {
   CpuEstimator estimator;
   record_samples(estimator, make_sample(0.2, 0.8));
