@@ -69,7 +69,7 @@ A model that wrote none of the changes read every existing test that lost or cha
 | Test | Verdict |
 |---|---|
 | Eleven former or reseeded expected failures, and one test of bursts | They had lost seeds or bounds. `FormerIssue` and `LossBursts.LeaveMostVideo...` restore those of 3d58324a. |
-| `pause_of_a_busy_relay...` on seed 20 | **Weaker.** The seed was briefly an expected failure with a bound of 98.9%, which was removed while it failed. It has 98.83% and a gap of 2.7 s, against 99.23% and 4.7 s at 3d58324a. |
+| `pause_of_a_busy_relay...` on seed 20 | **Weaker.** The seed was briefly an expected failure with a bound of 98.9%, which was removed while it failed. It has 98.83% and a gap of 2.7 s, against 99.23% and 4.7 s at 3d58324a. Since [restored](bugs/K925-shed-callers-leave-late.md#the-rate-of-invitations), with a fix. |
 | `ParityRepairsAudio...`, and the bound of `thin_lossy_access` | **Lowered** when a part of their fix was undone ([K912](bugs/K912-parity-overflows-a-narrow-link.md)). Both are stricter than at 3d58324a. |
 | `PacketRateBudgetTest`, and the tests of the undone parts of K870 and K224 | They required a bug, or left with their change. |
 | The three clock tests and the two unchecked spans above | They have the limits of 0.3.0 again wherever the step is decidable. |

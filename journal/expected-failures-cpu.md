@@ -22,4 +22,4 @@ Merging them would keep a relay alive on which a share of the calls cannot attac
 ## Stalls during a shortage, measured again
 
 Seeds 6 to 8 of `stalls_during_a_cpu_shortage_hit_all_calls` passed after K925, by chance: of seeds 101 to 120, 4 failed before it and 3 after, with means of 65 and 67% whole calls (simulated).
-The expected failure now starts at seed 101. Seeds 104 and 109 are below its bound on audio, before (92.2 and 90.1%) and after (86.5 and 91.1%). No fix was tried.
+The expected failure now starts at seed 101. Seeds 104 and 109 are below its bound on audio, before (92.2 and 90.1%) and after (86.5 and 91.1%). They are now [K1101](bugs/K1101-stalls-move-the-egress.md).

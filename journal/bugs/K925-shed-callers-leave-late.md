@@ -34,3 +34,22 @@ Simulated, failing seeds:
 
 **Tests.** `StarvedRelay.ShedCallers*`, whose scenarios fail on 5 of 12, 8 of 8 and 8 of 8 seeds without the fix, `StarvedRelay.CallsThatLeaveASheddingRelayDoNotKeepUsingIt`,
 and `CpuEstimatorTest.SupplyFollowsThreeLongSamplesOfAStarvedWorker`.
+
+## The rate of invitations
+
+Seed 20 of the pause still had a gap of 2.7 s and 98.83% of its audio, against a bound of 98.9%. In a trace the standby used a quarter of its CPU, and took 23 callers in 1.5 s.
+Its token bucket held two invitations and gained 20 a second. A refused caller doubles its interval, so the last ones asked again 1.6 s after they were shed.
+
+**Fix.** The bucket is gone. An invitation reserves an audio caller's cost, which decays within a second as the demand takes over. A standby invites while both fit into 70% of its supply and of its cgroup quota.
+
+| Simulated | Before | After |
+|---|---|---|
+| Seed 20: audio, longest gap | 98.83%, 2,705 ms | 99.40%, 676 ms |
+| Seeds 11 to 13 and 201 to 212: gaps over 1 s, and the longest | 5, 2,589 ms | 1, 1,120 ms |
+
+**What remains.** In that trace, the relay drops the newest calls' packets for about 0.3 s before it announces a limit, and their callers ask only then.
+
+**Cost.** None measured. A standby whose hidden quota has not shown yet takes all shed callers at once, where it took about 250 a second.
+
+**Tests.** `StarvedRelay.StandbyWithSpareCpuInvitesAllShedCallersWithinASecond`, whose scenario has gaps of 2.7 and 2.6 s without the fix. `OtherSeeds/FormerIssue` has seeds 20 to 22 again, with the bound of 98.9%.
+`CpuBudgetTest.InvitesCallersAtARateThatFollowsItsSpareCpu` required the bucket's formula. `InvitesAtOnceAsManyCallersAsFitItsSpareCpu` replaces it, and bounds the absolute numbers too.

@@ -10,6 +10,28 @@ In seed 7310277, routes also kept the starved relay in transit. The others were 
 
 **What failed.** Announcing an overload after two stalled samples in a row. Replayed on 8 seeds each, the eight scenarios failed 32 times without that, and 31 times with it.
 
-**Left to try.** Tell a quota from a stall by the number of separate waits in a sample. Count saturated transit relays by what they shed.
+## Two waits in one pass
 
-**Test.** `region_of_starved_relays_is_left_late` is the expected failure.
+A single stall delays either the start of a pass or its end. A starved worker has both. `LoadSample::repeated_delay` is the shorter of the two delays. If it exceeds 20 ms in a stalled sample, and five times
+what the sample's work takes at the known supply, the supply follows that sample at once. A false drop is undone as in [K1100](K1100-short-stalls-look-like-a-quota.md).
+
+| Seed 7310022, replayed on 24 seeds | Failing |
+|---|---|
+| Before | 19 |
+| Following every stalled sample, as an upper bound | 0 |
+| Following two in a row, which two stalls would trigger | 1 |
+| A prototype of this fix | 2 |
+
+On 12 other seeds, 7 failed before the fix and none with it. That of seed 7310572 went from 5 to 2. Those of 194, 277, 455 and 586 went from 5, 12, 9 and 11 to 5, 12, 12 and 12; that comparison includes other changes.
+
+**Cost.** None measured in the scenarios of K1100. Nothing ran on real processes.
+
+**Tests.** `StarvedRelay.CallersLeaveARegionOfStarvedRelaysWithinASecond` and `CpuEstimatorTest.SupplyFollowsOneSampleWithTwoLongWaitsButNotOneStall`. The former expected failure keeps its seeds and bounds.
+
+## Still open
+
+In seed 7310277 the caller leaves the starved relay within a second, but its new routes cross that relay until the shortage ends. Seed 586 has no CPU limit, but a host's limit on packets and a region's crash.
+
+**Left to try.** Count saturated transit relays by what they shed.
+
+**Test.** `starved_relay_stays_in_transit` is the expected failure.

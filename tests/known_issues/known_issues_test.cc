@@ -83,6 +83,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(
         std::tuple("tests/independent/reproductions/black_hole_slow_neighbour.toml", 30, 170),
         std::tuple("tests/independent/reproductions/shared_clock_step_behind_standing_queues.toml", 1, 3),
+        std::tuple("tests/known_issues/scenarios/stalls_move_the_egress_to_an_overloaded_relay.toml", 109, 3),
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
         std::tuple(
             "tests/simulated_system/failover_scenarios/move_from_a_lossy_path_to_a_narrow_one_loses_no_audio.toml", 19,
@@ -114,6 +115,7 @@ INSTANTIATE_TEST_SUITE_P(
             1, 3),
         std::tuple("tests/simulated_system/failover_scenarios/black_holes_behind_access_queues.toml", 77002779, 3),
         std::tuple("tests/known_issues/former_scenarios/call_stays_on_a_slow_path_beside_slewing_clocks.toml", 1, 3),
+        std::tuple("tests/known_issues/former_scenarios/region_of_starved_relays_is_left_late.toml", 7310022, 3),
         std::tuple("tests/known_issues/former_scenarios/short_cuts_behind_a_policer.toml", 1, 3),
         std::tuple("tests/known_issues/former_scenarios/standing_queue_silences_a_downlink.toml", 1, 3),
         std::tuple("tests/known_issues/scenarios/audio_returns_slowly_after_an_access_dip.toml", 1, 3),

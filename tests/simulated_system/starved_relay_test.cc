@@ -89,6 +89,12 @@ expect = { "audio.max_gap_ms" = { max = 1000 } })";
     expect_no_breach(parse_scenario("seed = " + seed + "\n" + text, "test.toml"));
 }
 
+TEST(StarvedRelay, CallersLeaveARegionOfStarvedRelaysWithinASecond) {
+  const std::string path =
+      WOVENLINE_SOURCE_DIR "/tests/known_issues/former_scenarios/region_of_starved_relays_is_left_late.toml";
+  for (const uint64_t seed : {7310022, 600, 601, 602, 603}) expect_no_breach(load_scenario(path, seed));
+}
+
 // On these seeds the relays noticed their quota just after a periodic check.
 TEST(StarvedRelay, BurstOfCallsEndsAtAHiddenQuota) {
   const std::string path = WOVENLINE_SOURCE_DIR "/tests/independent/reproductions/call_burst_overloads_relay_cpu.toml";
