@@ -16,15 +16,15 @@ The converse costs audio: a route change that keeps the round trip has the times
 
 ## Counts
 
-Simulated, before and after K1000 to K1003.
+Simulated, before and after K1000 to K1006.
 
 | Faults | Cases | Before | After |
 |---|---|---|---|
-| Standstills and suspensions of relays and callers: false bounds | 100,000 from seed 2000000 before, and from 6000000 after | 10, of which 1 is of these kinds | 5, all of these kinds |
-| False kernels too: false bounds | 4,000 from 300000 | 34 | 20, and 15 with [K1005](K1005-wide-report-ends-a-baseline.md) |
-| True clocks: false bounds; cases that end without credit | 4,000 from 300000 | 0; 53 | 0; 62 |
+| Standstills and suspensions of relays and callers: false bounds | 100,000 from seed 2000000 before, and from 8000000 after | 10, of which 4 are of these kinds | 4, all of the first kind |
+| False kernels too: false bounds | 4,000 from 300000 | 34 | 16 |
+| True clocks: false bounds; cases that end without credit | 4,000 from 300000 | 0; 53 | 0; 61 |
 
-Seeds 6010705, 6059476, 6084775 and 6088861 are of the first kind. In 6097179 the sender's uplink grew by about the error of its suspension, which is the second. These five were classified by their histories. The cases with false kernels are those of [K716](K716-false-kernels-on-an-asymmetric-trunk.md), and are not all shown to be undecidable.
+Those are seeds 8021325, 8029379, 8033888 and 8079885, classified by their histories. Two runs of 100,000 before the last changes had 5 and 3. One of those, 6097179, is of the second kind, and the others of the first. The cases with false kernels are those of [K716](K716-false-kernels-on-an-asymmetric-trunk.md), and are not all shown to be undecidable.
 
 ## Breaches of `search-faults`
 

@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "support/expected_failure.h"
+
 namespace wovenline {
 namespace {
 
@@ -83,6 +85,22 @@ TEST_F(FlowReceiverTest, PacketsThatWaitedThroughAShortStandstillAreAgedByIt) {
   // Those of 280 to 380 ms.
   EXPECT_EQ(delivered_count, 6);
   EXPECT_EQ(context.clock.suspicion_time, context.now);
+}
+
+TEST_F(FlowReceiverTest, StandstillIsExpectedToStayHiddenAfterAFasterRoute) {
+  uint16_t sequence = 0;
+  ASSERT_TRUE(is_delivered(980ms, sequence++));
+  for (Duration time = 2s; time <= 3s; time += 20ms) {
+    set_time(time);
+    ASSERT_TRUE(is_delivered(time - 280ms, sequence++));
+  }
+  // The clock stands still for 240 ms, so six of these are late.
+  for (Duration send_time = 2740ms; send_time <= 2960ms; send_time += 20ms)
+    receive_packet(receiver, send_time, sequence++);
+  int delivered_count = 0;
+  while (receiver.pop_packet()) ++delivered_count;
+  EXPECT_GE(delivered_count, 6);
+  report_expected_failure(delivered_count > 6, "K1008: packets that waited through a standstill are delivered late");
 }
 
 TEST_F(FlowReceiverTest, ShorterRouteCountsAsAStandstillOnlyUntilTheNextExchange) {

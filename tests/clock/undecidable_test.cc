@@ -196,6 +196,30 @@ TEST(UndecidableStandstillTest, CallThatStartsBeforeATrunksNextExchangeGetsThePr
                           "a call that starts just after a relay's standstill has a false bound");
 }
 
+// Both delays of the trunk grow by 40 ms. Before that has settled, host 1 stands still for 200 ms, or as much delay
+// moves out of the direction toward it.
+class UnsettledTwin final : public TwinCall {
+ public:
+  explicit UnsettledTwin(bool stands_still) : TwinCall({380ms, 100ms}, 0ms) {
+    call->route.clear();
+    set_link(0, 1, {420ms, 140ms});
+    run_for(200ms);
+    if (stands_still) {
+      freeze_host(1, 200ms);
+    } else {
+      set_link(0, 1, {220ms, 340ms});
+    }
+    run_for(10s);
+    call = &add_call({0, 1});
+    run_for(2s);
+  }
+};
+
+TEST(UndecidableStandstillTest, StandstillSoonAfterARouteChangeGetsTheProofOfAnotherRoute) {
+  expect_same_false_proof(UnsettledTwin(false), UnsettledTwin(true), 200ms,
+                          "K1007: a standstill soon after a change of the round trip leaves a false bound");
+}
+
 // The trunk moves 100 ms of delay toward host 1. Then it moves them back, or host 1 stands still for as long.
 class ReturningTwin final : public TwinCall {
  public:
