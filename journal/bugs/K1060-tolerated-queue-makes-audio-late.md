@@ -47,3 +47,7 @@ A model-run test on real processes raised the delay of links of 100 kbit/s by 50
 
 `LossyAccessLink.LongerPathOfANarrowLinkCostsNoLastingLoss` has 88.7% with those rules and 99.1% without; the code before the fix has 99.8%. On the seeds of the first table, the seven links now have
 29.1, 62.3, 75.1, 80.7, 95.8, 95.5 and 98.1%, which is 0.3.0's level below 76 kbit/s, and at most 2 points above it from there on.
+
+On 10 further seeds, 70 kbit/s still had 59.1% against 62.9% on 0.3.0, because the base delay forgets a tolerated queue. A queue is now tolerated only from 85% of the audio's rate on, in place of 80%.
+Links of 64, 70, 76, 82 and 88 kbit/s then have 56.8, 63.3, 82.8, 92.1 and 94.6%, and 0.3.0 has 55.7, 62.9, 83.0, 92.3 and 95.0%. One of eight further links, 68 kbit/s with 500 ms of queue and a trunk of 60 ms,
+has 71% against 78% on 4 seeds, which was not traced. `NarrowLinkMessageTest` has 6 bad windows against its bound of 16, and 4 to 11 for any share from 80 to 92%.

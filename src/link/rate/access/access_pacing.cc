@@ -40,7 +40,7 @@ constexpr double kAudioDrainGain = 0.8;
 constexpr Duration kMaxAudioBacklog = 35ms;
 // From this share of the audio's rate on, batching or the error of the capacity may cover the rest, so a queue of up to
 // the second may stand before audio is dropped. A lossy link needs that time for its repair.
-constexpr double kMinUncertainShare = 0.8;
+constexpr double kMinUncertainShare = 0.85;
 constexpr Duration kMaxToleratedDelay = 100ms;
 // That queue may take this share of the audio's slack beyond the batches and transmissions of two such links.
 constexpr double kToleratedSlackShare = 0.7;
