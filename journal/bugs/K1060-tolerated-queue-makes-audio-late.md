@@ -51,3 +51,6 @@ A model-run test on real processes raised the delay of links of 100 kbit/s by 50
 On 10 further seeds, 70 kbit/s still had 59.1% against 62.9% on 0.3.0, because the base delay forgets a tolerated queue. A queue is now tolerated only from 85% of the audio's rate on, in place of 80%.
 Links of 64, 70, 76, 82 and 88 kbit/s then have 56.8, 63.3, 82.8, 92.1 and 94.6%, and 0.3.0 has 55.7, 62.9, 83.0, 92.3 and 95.0%. One of eight further links, 68 kbit/s with 500 ms of queue and a trunk of 60 ms,
 has 71% against 78% on 4 seeds, which was not traced. `NarrowLinkMessageTest` has 6 bad windows against its bound of 16, and 4 to 11 for any share from 80 to 92%.
+
+That change alone lowered `long_downloads_outlast_the_clock_samples` to 97.5% (12 seeds), and exceeded its bound. Above 90% of the audio's rate the queue may be a download's, so 100 ms are tolerated there whatever the slack.
+This is the final form. That scenario has 98.0%, as on 0.3.0, and a mean longest gap of 335 ms against 291. Links of 55 to 100 kbit/s have 31.4, 58.0, 62.7, 82.0, 91.8, 94.8 and 99.6%, within 1 point of 0.3.0 or above it.

@@ -42,7 +42,8 @@ constexpr Duration kMaxAudioBacklog = 35ms;
 // the second may stand before audio is dropped. A lossy link needs that time for its repair.
 constexpr double kMinUncertainShare = 0.85;
 constexpr Duration kMaxToleratedDelay = 100ms;
-// That queue may take this share of the audio's slack beyond the batches and transmissions of two such links.
+// Below kMaxOverloadedShare, it may take this share of the audio's slack beyond the batches and transmissions of two
+// such links.
 constexpr double kToleratedSlackShare = 0.7;
 constexpr Duration kNarrowPathDelay = 150ms;
 // A queue of other traffic that is taken for the link's own measures more than this share of the audio's rate.
@@ -129,7 +130,9 @@ Duration compute_min_slack(const PacingInputs& inputs, DataRate capacity) {
 bool needs_audio_drain(const PacingInputs& inputs, DataRate capacity) {
   const auto spare_slack =
       std::chrono::duration_cast<Duration>((inputs.summary.audio_slack - kNarrowPathDelay) * kToleratedSlackShare);
-  const Duration tolerated_delay = std::clamp(spare_slack, kMinDrainedDelay, kMaxToleratedDelay);
+  const Duration tolerated_delay = capacity < inputs.demand.essential_rate * kMaxOverloadedShare
+                                       ? std::clamp(spare_slack, kMinDrainedDelay, kMaxToleratedDelay)
+                                       : kMaxToleratedDelay;
   const bool may_hold_audio =
       capacity >= inputs.demand.essential_rate * kMinUncertainShare && !inputs.history.has_unqueued_loss();
   return inputs.predicted_delay >= (may_hold_audio ? tolerated_delay : kMinDrainedDelay);
