@@ -95,8 +95,8 @@ calls = [{ name = "voice", from = "a", to = "b", count = 100, video_kbit_s = [],
 events = [{ at_s = 1, action = "limit_cpu", target = "*", load_percent = 120 },
           { at_s = 2, until_s = 10, action = "stall", target = "*", percent = 20, stall_ms = 50 }]
 expect = { "video0.complete_frame_percent" = { min = 96 }, "audio.whole_call_percent" = { min = 100 } })";
-  for (const std::string seed : {"1", "4"})
-    expect_success(Simulation(parse_scenario("seed = " + seed + text, "test.toml"), 1).finish_run());
+  for (const int seed : {1, 4})
+    expect_success(Simulation(parse_scenario(fmt::format("seed = {}{}", seed, text), "test.toml"), 1).finish_run());
 }
 
 TEST(CpuShortage, PairedAudioKeepsAllCallsOfAModerateOverload) {

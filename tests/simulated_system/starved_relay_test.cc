@@ -85,8 +85,8 @@ links = [{ between = ["a", "b"], delay_ms = 30 }]
 calls = [{ name = "main", count = 150, from = "a", to = "b" }]
 events = [{ at_s = 1, action = "limit_cpu", target = "*", load_percent = 200 }, { at_s = 4, until_s = 4.3, action = "pause", target = "a-0" }]
 expect = { "audio.max_gap_ms" = { max = 1000 } })";
-  for (const std::string seed : {"20", "208"})
-    expect_no_breach(parse_scenario("seed = " + seed + "\n" + text, "test.toml"));
+  for (const int seed : {20, 208})
+    expect_no_breach(parse_scenario("seed = " + std::to_string(seed) + "\n" + text, "test.toml"));
 }
 
 TEST(StarvedRelay, CallersLeaveARegionOfStarvedRelaysWithinASecond) {
