@@ -17,4 +17,4 @@ After the reboot, the slow trunks advertised half of their round trip, 220 ms in
 
 ## The test
 
-`jitter_hides_the_one_fast_trunk` is the same network without any fault of a clock, and shows the bug on 3 of 40 seeds. It is the expected failure now. The first scenario shows it on 4 of 40, but not on its three seeds, which keep their bounds in `FormerIssue`.
+`jitter_hides_the_one_fast_trunk` is the same network without any fault of a clock, and shows the bug on 6 of 100 seeds. It is the expected failure now, and tries up to 60 seeds. The first scenario shows it on 4 of 40, but not on its three seeds, which keep their bounds in `FormerIssue`.

@@ -85,6 +85,7 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple("tests/independent/reproductions/shared_clock_step_behind_standing_queues.toml", 1, 3),
         std::tuple("tests/known_issues/scenarios/stalls_move_the_egress_to_an_overloaded_relay.toml", 109, 3),
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
+        std::tuple("tests/known_issues/rare_scenarios/jitter_hides_the_one_fast_trunk.toml", 1, 60),
         std::tuple(
             "tests/simulated_system/failover_scenarios/move_from_a_lossy_path_to_a_narrow_one_loses_no_audio.toml", 19,
             150)),
