@@ -148,3 +148,5 @@ The expected failure of `SpeechPauseTest` passes on 20 of 20 seeds, with worst f
 On real processes the original case still fails. In one run each, its worst window rose from 24 to 76%, and its longest gap fell from 1.17 to 0.24 s.
 
 A second real run, after the later changes of K912, had a worst window of 40% and a gap of 1.09 s.
+
+A third real run, after K1060, had a worst window of 61% and a gap of 0.35 s.

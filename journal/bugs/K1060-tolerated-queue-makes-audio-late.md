@@ -8,7 +8,7 @@ All figures are simulated. **Found by** a model-run comparison with 0.3.0, as a 
 2. The base delay forgot a queue that had stood for 5 to 10 s, so the link stopped draining it. 0.3.0 has this too.
 3. A queue that neither grows nor drains has no known source, and so counted as none.
 
-**Fix.** The tolerated queue is 70% of the audio's slack beyond 150 ms, between 20 and 100 ms. The standing delay counts beside the predicted one.
+**Fix,** which the later sections narrow and partly undo. The tolerated queue is 70% of the audio's slack beyond 150 ms, between 20 and 100 ms. The standing delay counts beside the predicted one.
 While audio alone has its own queue, the base delay is kept for 30 s. Below the audio's rate, the packets that the queue would make late are dropped first.
 
 | Links, with random queues, delays and loss, 8 seeds: audio, %; mean of the longest gaps, s | 0.3.0 | Before | After |

@@ -100,4 +100,4 @@ Simulated. With 8 calls, 200 kbit/s each, 100 ms of queue and 6% of loss, a log 
 | Random loss is learnt eight times faster while that queue is drained | 91.2 | 74 |
 
 The first variant takes the longer path for a queue, and the others come too late. No pulses behind 15 ms of such a queue gained 0.4 to 1.9 points more, but would keep video from returning beside a lasting download.
-Keeping redundancy while only the other direction has a queue gained nothing. `video_calls_share_a_short_packet_queue` now fails on 1 of 8 seeds, and starts with that one.
+Keeping redundancy while only the other direction has a queue gained nothing. `video_calls_share_a_short_packet_queue` now fails on 4 of 27 seeds, and starts with one of those.

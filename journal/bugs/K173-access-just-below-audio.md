@@ -90,4 +90,4 @@ Each entry is from a separate model-run test, of the fix as it stood then.
 ## What remains of that second
 
 A trace shows that dropping now ends with the first feedback after the return, about 130 ms later, and costs each link one or two packets. No sender can know sooner, and one that dropped nothing would keep the queue full during the dip.
-The second has 96 to 99.3% on 16 seeds, and under 98% on 2. The expected failure now starts at seed 9, and seeds 1 to 3 keep their bounds.
+The second has 97 to 99.5% on 30 seeds, and under 98% on 8. The expected failure now starts at seed 13, and seeds 1 to 3 keep their bounds.

@@ -37,5 +37,5 @@ Switching off one part at a time showed the average of the capacity: a link with
 which gives 93.7% against 94.0% on 24 new seeds. 100 kbit/s without loss has 99.55% against 99.54%. [K1060](K1060-tolerated-queue-makes-audio-late.md) has the gaps below the audio's rate.
 
 That loss was also counted too late, because a datagram's own transmission exceeded half of a small peak delay. Up to 35 ms now count as no queue, which gained 0.1 to 0.4 points.
-The limits of `ParityRepairsAudioOnALinkWithoutRoomForCopies` are 98 and 98.3 again. The bound of `thin_lossy_access` is not: its mean is 87.5%, against 88.0% before (8 seeds).
+The limits of `ParityRepairsAudioOnALinkWithoutRoomForCopies` are 98 and 98.3 again. The bound of `thin_lossy_access` is not: its mean is 88.1%, against 88.0% before (8 seeds).
 Counting the loss without a queue as throughput gave it 88.3%, but the varying link 91.3%.
