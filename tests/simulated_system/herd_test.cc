@@ -61,5 +61,35 @@ events = [{ at_s = 3, action = "set_link", between = ["a", "b"], capacity_mbit_s
   EXPECT_LT(missed_percent / kSeedCount, 0.7);
 }
 
+// K1088. Case 853008 of the scorecard's herd. Its flows miss about four packets each, and a window may miss five.
+TEST(CollapsedLink, StalledLanesDoNotHoldTheirAudioForAShortBatch) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 6.6
+warmup_s = 3.5
+regions = [{ name = "r0", relays = 9 }, { name = "r1", relays = 15 }, { name = "detour0", relays = 1 },
+           { name = "detour1", relays = 5 }, { name = "detour2", relays = 5 }, { name = "detour3", relays = 3 }]
+links = [
+  { between = ["r0", "r1"], delay_ms = 49.657, jitter_ms = 2 },
+  { between = ["r0", "detour0"], delay_ms = 21.604 },
+  { between = ["detour0", "r1"], delay_ms = 49.657, jitter_ms = 2, capacity_mbit_s = 4.781, queue_ms = 106.669 },
+  { between = ["r0", "detour1"], delay_ms = 13.772 },
+  { between = ["detour1", "r1"], delay_ms = 49.657, jitter_ms = 2, capacity_mbit_s = 6.458, queue_ms = 273.924 },
+  { between = ["r0", "detour2"], delay_ms = 4.54 },
+  { between = ["detour2", "r1"], delay_ms = 49.657, jitter_ms = 2, capacity_mbit_s = 11.034, queue_ms = 103.968 },
+  { between = ["r0", "detour3"], delay_ms = 4.427 },
+  { between = ["detour3", "r1"], delay_ms = 49.657, jitter_ms = 2, capacity_mbit_s = 4.21, queue_ms = 350.545 },
+]
+events = [{ at_s = 1, action = "set_link", between = ["r0", "r1"], capacity_mbit_s = 4.98, loss_percent = 15 }]
+[[calls]]
+name = "main"
+count = 166
+from = "r0"
+to = "r1"
+video_kbit_s = [300]
+access = { delay_ms = 20.786, jitter_ms = 22.665, loss_percent = 0.579 }
+)",
+                                           "test.toml");
+  EXPECT_LE(Simulation(scenario, 1).finish_run()["audio"]["bad_window_percent"].get<double>(), 8);
+}
+
 }  // namespace
 }  // namespace wovenline
