@@ -16,7 +16,7 @@ The peer's last check as the probe would be a duplicate, and could nominate a pa
 
 ## Three further cases
 
-Model-run tests of that fix found them. Each test below failed without its fix, and none of the cases was rerun on real processes.
+Model-run tests of that fix found them. Each test below failed without its fix, and only the first case was run on real processes.
 
 | Case | Fix | Test of `TurnAccessCutTest` | Cost |
 |---|---|---|---|
@@ -27,4 +27,7 @@ Model-run tests of that fix found them. Each test below failed without its fix, 
 Probes every 100 ms were rejected on paper for the first case: at 15% loss, four fail in a row every few minutes. `NeitherLossNorAnOutageOfTheClientsOwnDownlinkMovesIt` guards that.
 Skipping sequence numbers of the mesh would show the second case to an SDK too, but its failover would take them for an outage of the path.
 
-**What remains.** An SDK participant's `quality` lacks what its TURN peer lost before the relay (`TurnSdkPeerTest.QualityIsExpectedToLack*`).
+A model-run test of the first fix with Chromium measured gaps of 0.8 to 1.3 s, where they had been 1.2 to 2.6 s. It found that 8 of 21 records hid them, because the feedback on the standby's deliveries crosses the old pair.
+That feedback is now ignored; `FeedbackOnTheStandbysDeliveries*` failed without that.
+
+**What remains.** Such a record lacks the packets of the first 280 ms, and the bad window. An SDK participant's `quality` lacks what its TURN peer lost before the relay (`TurnSdkPeerTest.QualityIsExpectedToLack*`).

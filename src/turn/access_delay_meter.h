@@ -27,10 +27,14 @@ class AccessDelayMeter {
 
   // Half of the shortest round trip, or zero if that is unknown. A queue is in one direction, so half of it would
   // discard the timely packets of the other.
-  Duration get_delay() const { return sample_count_ < kMinSampleCount ? 0us : min_round_trip_time_ / 2; }
+  Duration get_delay() const {
+    return sample_count_ < kMinSampleCount ? 0us : std::min(min_round_trip_time_ / 2, kMaxDelay);
+  }
 
  private:
   static constexpr Duration kResponseTimeout = 1s;
+  // A longer round trip probably has a queue that has stood since the first check.
+  static constexpr Duration kMaxDelay = 100ms;
   // A client that is still connecting can be slow to respond.
   static constexpr int kMinSampleCount = 3;
 

@@ -127,7 +127,10 @@ void TurnSession::receive_payload(TurnAllocation& allocation, const SocketAddres
     if (is_rtp_or_rtcp(payload)) periodic_payload_time_ = now;
     if (is_rtp_or_rtcp(payload) && !is_media) first_rtcp_time_ = std::min(first_rtcp_time_, rtcp_time_ = now);
     if (state_ != State::kServing) enter_state(State::kServing);
-    if (is_rtp_or_rtcp(payload) && payload[1] == kTransportFeedbackType) reachability_.record_feedback();
+    // The sibling's deliveries cause feedback on this relay's pair too.
+    if (is_rtp_or_rtcp(payload) && payload[1] == kTransportFeedbackType && unreachable_time_ == kNever &&
+        !has_successor())
+      reachability_.record_feedback();
   }
   const bool is_for_peer = !is_stun(payload) || receive_stun({&allocation, peer}, payload, arrival_time);
   record_contact(is_media);

@@ -292,6 +292,15 @@ TEST_F(TurnAccessCutTest, StandbyTakesOverIfOnlyTheDirectionToTheClientIsCut) {
   EXPECT_GE(count_packets({&standby_}), 200);
 }
 
+TEST_F(TurnAccessCutTest, FeedbackOnTheStandbysDeliveriesDoesNotHideTheGapOfAOneWayCut) {
+  mesh_.link_filter = [&](const auto& datagram) { return datagram.destination != primary_.address; };
+  send_media(mesh_, {&primary_, &peer_}, 800ms);
+  primary_.send_channel_data(ByteVector{0x8f, 205, 0, 1, 0, 0, 0, 0});
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 4s);
+  EXPECT_GE(take_sessions(1).at(0).counts.longest_audio_gap_ms, 500);
+}
+
 TEST_F(TurnAccessCutTest, CutDuringAHoldIsNoAudioGap) {
   for (int step = 0; step < 5; ++step) {
     primary_.send_channel_data(make_check("peer:own", ++transaction_));
@@ -923,6 +932,19 @@ TEST_P(TurnSharedRelayTest, CrashIsExpectedToHaveNoStatusOfItsGap) {
                           "K1048: two TURN clients that lose one relay get no event for their gap");
 }
 
+// The second client does not follow an offer, so the media stays at relay 1.
+TEST_P(TurnSharedRelayTest, PartitionIsExpectedToDegradeAClientWhosePeerDoesNotFollow) {
+  clients_[1][1]->report_stream_end();
+  mesh_.link_filter = [&](const auto& datagram) {
+    return std::minmax(datagram.source, datagram.destination) !=
+           std::minmax(mesh_.get_address(1), mesh_.get_address(2));
+  };
+  run_call(0, 0, 4s);
+  EXPECT_GE(count_packets({clients_[0][0]}), 345);
+  report_expected_failure(mesh_.get_relay(2).get_status().degraded_caller_count > 0,
+                          "K1054: an isolated standby reports an outage of a TURN client that has none");
+}
+
 TEST_P(TurnSharedRelayTest, RecordsHaveTheAudioBetweenAPausedRelayAndItsStandby) {
   uint16_t sequence = 0;
   const auto send_audio = [&](std::optional<size_t> relay_index, Duration duration) {
@@ -1346,6 +1368,21 @@ TEST_F(TurnDistantClientTest, QueueOnItsUplinkDiscardsNoPacketOfItsDownlink) {
   for (uint8_t transaction = 4; transaction <= 9; ++transaction) answer_check(transaction, 800ms);
   send_media(mesh_, {&near_}, 1s);
   EXPECT_EQ(count_packets({&distant_}), 50);
+}
+
+TEST_F(TurnDistantClientTest, QueueFromTheFirstCheckOnDiscardsNoPacketOfItsDownlink) {
+  TurnTestClient& successor = mesh_.add_client(1, distant_.credential);
+  ASSERT_EQ(successor.allocate_address(), kNone);
+  ASSERT_EQ(successor.bind_channel(near_.relayed_address), kNone);
+  for (uint8_t transaction = 4; transaction <= 8; ++transaction) {
+    const StunMessage check{.transaction_id = {transaction}, .username = "own:peer"};
+    near_.send_channel_data(encode_stun(check));
+    mesh_.run_for(900ms);
+    successor.send_channel_data(encode_stun(check.make_response()));
+    mesh_.run_for(200ms);
+  }
+  send_media(mesh_, {&near_}, 1s);
+  EXPECT_GE(count_packets({&successor}), 49);
 }
 
 TEST(TurnVoiceCallTest, BurstOfChecksDisplacesNoRtcp) {
