@@ -36,6 +36,18 @@ The copy with 16 workers then had 3 degraded calls, no bad window and a longest 
 `extra/rated_video_crash` adds video and a relay's crash. With one worker per relay and 881 calls it meets its bounds, and misses two targets: 1.08% bad windows and a gap of 480 ms.
 All of them are at the region's loss, where the worst flow misses 10 packets.
 
+## Third pass
+
+That copy with one worker per relay now has 0.20, 0, 0 and 0.04% bad windows on seeds 1 to 4, and gaps of up to 333 ms (simulated). So one seed misses the target of 0.1%. The gain was not bisected.
+A quarter of the calls has no bad window, so the rest follows the load.
+
+In a trace of the region's loss alone, each relay of the nearest region doubles its callers and is saturated from then on. It reads up to nine times its usual datagrams for 130 ms, with a queue of up to 33 ms, and
+lowers no limit. The worst flows miss 7 or 8 packets in the first 0.4 s.
+
+**What failed.** Sending deferred copies 50 ms earlier, to cover that queue (`kMinDeferredTimeLeft` of 170 ms): 99.958% of the audio against 99.954% on four seeds. It was not kept.
+
+No test in CI shows this part, since one seed takes minutes.
+
 ## Next
 
 1. Run both scenarios at full size, with the region's return.
