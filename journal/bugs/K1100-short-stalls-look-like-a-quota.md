@@ -21,7 +21,7 @@ The last column was rejected, because it delays the response to a real shortage.
 
 **Cost.** None measured.
 
-**Limits.** Video0 is still about a point below 0.2.1 there. With slices of 100 ms at 150%, audio is 97.95% against 98.32% (four seeds). Nothing ran on real processes.
+**Limits.** Video0 is still about a point below 0.2.1 there. With slices of 100 ms at 150%, audio is 97.95% against 98.32% (four seeds). On real processes, two runs of 20 calls with stalls of 70 ms and a starved relay had all their audio, with and without the change.
 
 **Tests.** `CpuShortage.ConsecutiveShortStallsShedNoBaseLayer`, whose scenario has 94.8 and 94.5% without the fix, and `CpuEstimatorTest.DropOfTheSupplyIsUndoneByASampleThatGetsFarMore`.
 

@@ -24,7 +24,7 @@ what the sample's work takes at the known supply, the supply follows that sample
 
 On 12 other seeds, 7 failed before the fix and none with it. That of seed 7310572 went from 5 to 2. Those of 194, 277, 455 and 586 went from 5, 12, 9 and 11 to 5, 12, 12 and 12; that comparison includes other changes.
 
-**Cost.** None measured in the scenarios of K1100. Nothing ran on real processes.
+**Cost.** None measured in the scenarios of K1100. On real processes, two runs of 20 calls with stalls of 70 ms and a starved relay had all their audio, with and without the change.
 
 **Tests.** `StarvedRelay.CallersLeaveARegionOfStarvedRelaysWithinASecond` and `CpuEstimatorTest.SupplyFollowsOneSampleWithTwoLongWaitsButNotOneStall`. The former expected failure keeps its seeds and bounds.
 
