@@ -20,3 +20,6 @@ Two more causes showed in `cut_just_after_shed_audio`, which **stays an expected
 
 - The loss of an idle link decays over seconds, and forbade probes of a pair that was delivering the peer's audio. That audio now outweighs the estimate, which cured the traced flow.
 - A call whose audio a working route sheds no longer probes for a bypass, with which it took the capacity of an older call.
+
+On 60 seeds, 8 failed before [K1087's changes](K1086-lane-backlog-makes-old-calls-late.md) and 5 after, with the same mean gap. Seeds 1 to 3 no longer fail, so the expected failure starts at seed 21.
+Some other seeds, such as 15, exceed its bound of 1.82 s: the longest gaps of a whole run were 2.5 and 3.0 s.

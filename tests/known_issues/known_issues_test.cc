@@ -85,6 +85,9 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple("tests/independent/reproductions/shared_clock_step_behind_standing_queues.toml", 1, 3),
         std::tuple("tests/known_issues/scenarios/stalls_move_the_egress_to_an_overloaded_relay.toml", 109, 3),
         std::tuple("tests/independent/reproductions/thin_link_audio_only.toml", 7, 30),
+        std::tuple("tests/known_issues/rare_scenarios/cut_just_after_shed_audio.toml", 21, 10),
+        std::tuple("tests/known_issues/rare_scenarios/region_loss_on_long_lossy_path.toml", 16, 10),
+        std::tuple("tests/known_issues/rare_scenarios/remote_video_calls_share_a_narrowed_link.toml", 5, 20),
         std::tuple("tests/known_issues/rare_scenarios/jitter_hides_the_one_fast_trunk.toml", 1, 60),
         std::tuple(
             "tests/simulated_system/failover_scenarios/move_from_a_lossy_path_to_a_narrow_one_loses_no_audio.toml", 19,
@@ -122,6 +125,9 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple("tests/known_issues/scenarios/audio_returns_slowly_after_an_access_dip.toml", 1, 3),
         std::tuple("tests/known_issues/scenarios/video_calls_share_a_short_packet_queue.toml", 1, 3),
         std::tuple("tests/known_issues/scenarios/audio_overload_hits_old_calls.toml", 1, 3),
+        std::tuple("tests/known_issues/rare_scenarios/cut_just_after_shed_audio.toml", 1, 3),
+        std::tuple("tests/known_issues/rare_scenarios/region_loss_on_long_lossy_path.toml", 2, 3),
+        std::tuple("tests/known_issues/rare_scenarios/remote_video_calls_share_a_narrowed_link.toml", 5002392, 3),
         std::tuple("tests/known_issues/scenarios/stalls_during_a_cpu_shortage_hit_all_calls.toml", 6, 3)),
     [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });
 
