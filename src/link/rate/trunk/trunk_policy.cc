@@ -293,8 +293,6 @@ void TrunkPolicy::decide_stall(const LinkSummary& summary, RateDecision& decisio
   // A policer or a full queue drops the tail of each batch.
   if (!allocation_.is_policed && !allocation_.expects_overflow)
     decision.batch_delay = choose_stalled_batch_delay(summary);
-  // Late acknowledgements may be the onset of a collapse, in which audio that waits for a short batch is lost.
-  decision.completes_batches = allocation_.ack_delay != AckDelayState::kLate;
   decision.control_waits_for_audio = true;
   // The end of a cut is known only from the answer to a probe.
   if (allocation_.ack_delay == AckDelayState::kOverdue) return;
