@@ -14,3 +14,16 @@ The app reconnects after 1.5 s without audio, by an ICE restart or new peer conn
 The first version of the last check demanded that time too. No relay serves the client then, and `is_complete = false` says that the figures end early, so the check was wrong. The status events do have that time.
 
 Short runs, also with `--action kill` and `--regions aa`, found K1040 to K1045, and the causes of K1048. The lab's emulator gives each client socket another IP address, which no earlier test had done.
+
+## Results
+
+These are real processes on five shared cores of a busy host. Successive runs had 5, 2 and 0 failed checks, all of them [K1042](bugs/K1042-reconnection-is-briefly-healthy.md). The table is of the third.
+
+| Client | Payloads | Breaches of promise 1 | Oldest, ms | Gaps | Audio lost in each direction | `quality` |
+|---|---|---|---|---|---|---|
+| Chromium | 146,096 | 0 | 246 | None of 150 ms | 0 | Complete; 4 and 1 missed packets |
+| Firefox | 147,449 | 0 | 193 | 4 of 2.0 to 2.8 s | 499 and 489 | Incomplete; 371 and 342 |
+| aiortc | 93,349 | 0 | 131 | 4 of 2.0 to 2.4 s | 332 and 332 | Incomplete; 133 and 140 |
+| webrtcbin | 89,507 | 0 | 254 | 4 of 2.2 to 2.4 s | 322 and 323 | Incomplete; 183 and 183 |
+
+Chromium had no `degraded` event, and 56 repeated checks. Each gap of the others had an event, which ended. Chromium's five missed packets were not traced; its audio layer also carries STUN and RTCP.

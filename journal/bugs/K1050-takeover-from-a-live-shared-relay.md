@@ -16,3 +16,8 @@ A first version asked where the peer is now, and failed on real processes, proba
 On real processes, none of the finder's 18 calls ended degraded or had a false gap. Three of 36 records had 0.1 s for a gap of 0.4 to 0.7 s, and the others were within 0.2 s.
 
 **Cost.** About 17 bytes in each notice. A status of a client that no relay reaches can be 3 s late.
+
+**A regression.** A model-run test cut the trunk between two relays that were each other's standby. The frozen instances kept reporting their last reception, so 11 of 14 calls had `send_loss` for the whole cut.
+Such an instance now reports good reception while it hears its peer. With that, the finder's script ended the status after 2.6 s in 4 of 4 calls. It has no test in the project.
+
+**What remains.** A relay of 0.3.0 does not ask for the repetition, so its drain leaves two Chromium clients that shared it with a false `receive_loss` ([K1055](K1055-drain-of-an-old-relay-leaves-a-status.md)).

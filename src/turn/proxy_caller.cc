@@ -424,6 +424,8 @@ void ProxyCaller::send_report() {
 
 void ProxyCaller::send_report_to(const AttachmentList& peer_relays) {
   PeerReport report = start_peer_report(context_, peer_, receiver_, status_);
+  // The reception of a frozen status is stale, and a doubt can last as long as a partition.
+  if (doubt_reception_end_time_ != kNever && !report.peer_silent) report.reception = Reception::kGood;
   if (presence_.is_unconfirmed && !is_in_first_contact()) report.reception = Reception::kUnreachable;
   report.relays = context_.relays;
   report.is_handover = succession_ == Succession::kHandover;
