@@ -1,6 +1,7 @@
 # K1101, open: stalls during a CPU shortage move the egress to an overloaded relay
 
 **Found by** a model-run trace of seed 104 of `stalls_during_a_cpu_shortage_hit_all_calls`. It and seed 109 have 85 and 83% of their audio, against that test's bound of 92.4%. Without the shortage, both have 100%.
+At 14cb899d the journal had 86.5 and 91.1% for them, so seed 109 has since lost over 8 points. Which change did that is not traced.
 
 **Cause,** traced for seed 104. Relay a-0 stalls four times in a row, and is 330 ms behind. Then 111 of the 158 callers on b-0 select b-0 as their egress too, since their peers have it as a standby.
 So b-0, which is overloaded as well, sends their audio in single datagrams and not on a trunk. It sheds calls until the shortage ends, while a-0 has about 40% of its CPU to spare. No caller returns,

@@ -134,7 +134,10 @@ INSTANTIATE_TEST_SUITE_P(
 INSTANTIATE_TEST_SUITE_P(
     OtherSeeds, FormerIssue,
     testing::Values(std::tuple("tests/independent/reproductions/pause_of_a_busy_relay_leaves_its_sibling_shedding.toml",
-                               20, 3)),
+                               20, 3),
+                    std::tuple("tests/known_issues/former_scenarios/jitter_delays_the_one_fast_trunk.toml", 4, 3),
+                    std::tuple("tests/known_issues/scenarios/audio_returns_slowly_after_an_access_dip.toml", 9, 3),
+                    std::tuple("tests/known_issues/scenarios/video_calls_share_a_short_packet_queue.toml", 6, 3)),
     [](const auto& info) { return std::filesystem::path(std::get<0>(info.param)).stem().string(); });
 
 }  // namespace
