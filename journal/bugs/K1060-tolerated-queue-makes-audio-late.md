@@ -54,3 +54,9 @@ has 71% against 78% on 4 seeds, which was not traced. `NarrowLinkMessageTest` ha
 
 That change alone lowered `long_downloads_outlast_the_clock_samples` to 97.5% (12 seeds), and exceeded its bound. Above 90% of the audio's rate the queue may be a download's, so 100 ms are tolerated there whatever the slack.
 This is the final form. That scenario has 98.0%, as on 0.3.0, and a mean longest gap of 335 ms against 291. Links of 55 to 100 kbit/s have 31.4, 58.0, 62.7, 82.0, 91.8, 94.8 and 99.6%, within 1 point of 0.3.0 or above it.
+
+## What its second tester found
+
+On real processes, 50 ms more delay on links of 95 kbit/s gives 46% bad windows. 0.3.0 has 62%, but the code before this fix had 4%. Simulated on 8 seeds, the final form has 30%.
+Shares of 80% for both thresholds give 4%, with a mean longest gap of 0.9 s in place of 0.4 s. That is the tolerance which cost links of 70 to 76 kbit/s up to 10 points against 0.3.0, so the fix is kept:
+without it a case is worse than the release, and with it neither is. A rule that tells a longer path from a queue would serve both.
