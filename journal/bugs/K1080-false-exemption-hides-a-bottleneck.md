@@ -15,3 +15,7 @@ other trunks. They moved all flows there that lacked video, up to three times th
 
 **What remains.** That scenario has queues of 5 ms, under two datagrams. Single flows there lost up to a fifth of their audio for tens of seconds, which left 2.4% of bad windows. It was not traced.
 Four busier cuts of 50 s, with 75 to 104 calls, had no bad window from 10 s after the cut, and 1.5 to 2.6 moves per flow. They were run only with the fix.
+
+**Its tester** found a regression on real processes. Behind a full policer, 60% of loss on one relay's trunks gave gaps over 1 s in 4 of 12 runs: the healthy lanes had shared the policer's loss, and so were not exempted.
+The long-term condition is now waived above 30% of loss. Simulated on 20 seeds, that case has 98.8% of its audio, against 97.6% with the first form, 99.05% without the fix and 98.2% on 0.3.0. At 30 and 45% of loss all forms are equal.
+`LanePoolTest.LaneThatHasSharedAnOverflowIsExemptFrom*` fails without the waiver. The generated cut that first showed the bug was not played again.

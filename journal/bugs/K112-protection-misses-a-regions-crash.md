@@ -51,4 +51,4 @@ Inherited loss would also make one lossy trunk raise the cost of its clean sibli
 
 ## Test
 
-tests/known_issues/scenarios/region_loss_on_long_lossy_path.toml is expected to fail, and does on 7 of 12 seeds.
+tests/known_issues/rare_scenarios/region_loss_on_long_lossy_path.toml is expected to fail, and does on 7 of 12 seeds.

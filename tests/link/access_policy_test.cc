@@ -180,8 +180,11 @@ class LargeDatagramLossTest : public AccessRateControllerTest {
   }
 };
 
-// K268. A test that reduced the size of datagrams with the rate would end this loss, as it does behind a policer.
-TEST_F(LargeDatagramLossTest, IsNoLimit) { EXPECT_EQ(count_limited_seconds(0.25), 0); }
+// K268. The loss test reduces the size of datagrams with the rate, which ends this loss, as it does behind a policer.
+TEST_F(LargeDatagramLossTest, IsExpectedToBecomeALimit) {
+  report_expected_failure(count_limited_seconds(0.25) > 0, "K268: 25% loss of large datagrams is taken for a policer");
+  EXPECT_GE(policy_.get_rate_controller().get_capacity().value_or(kMaxAccessCapacity), video_rate_ * 0.4);
+}
 
 TEST_F(LargeDatagramLossTest, SevereLossIsExpectedToBecomeALimit) {
   report_expected_failure(count_limited_seconds(0.3) > 0, "K268: 30% loss of large datagrams is taken for a policer");

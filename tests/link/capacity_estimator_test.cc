@@ -119,20 +119,22 @@ TEST(CapacityEstimatorTest, ProbeOfAVacatedBottleneckKeepsItsLimitUntilTheDispla
   }
 }
 
-// K1080. Three lanes lose 25% in two overflows, 2 s apart. A fourth loses nothing in the second, and shares the first
-// if has_shared_loss. Returns whether that lane is exempt at the end.
-bool is_lossless_lane_exempt(bool has_shared_loss) {
+// K1080. Three lanes lose 25% in an overflow, and second_loss_percent 2 s later. A fourth loses nothing in the second,
+// and shares the first if has_shared_loss. Returns whether that lane is exempt at the end.
+bool is_lossless_lane_exempt(bool has_shared_loss, uint32_t second_loss_percent = 25) {
   LanePool pool;
   for (Instant now{10s}; now < Instant{12900ms}; now += kTrunkReportInterval) {
     const bool is_first_overflow = now < Instant{10500ms};
     for (LaneId lane = 0; lane < 4; ++lane) {
       const bool has_loss = is_first_overflow ? lane > 0 || has_shared_loss : lane > 0 && now >= Instant{12500ms};
       const auto duration_us = static_cast<uint32_t>(kTrunkReportInterval.count());
+      const uint32_t loss_percent = is_first_overflow ? 25 : second_loss_percent;
+      const uint32_t lost_bytes = has_loss ? 40 * loss_percent : 0;
       const DeliverySample sample{.send_duration_us = duration_us,
                                   .arrival_duration_us = duration_us,
                                   .datagram_count = 8,
-                                  .delivered_bytes = has_loss ? 3000U : 4000U,
-                                  .lost_bytes = has_loss ? 1000U : 0U};
+                                  .delivered_bytes = 4000 - lost_bytes,
+                                  .lost_bytes = lost_bytes};
       pool.add_report(now, lane << 8, {.samples = {sample}});
     }
     pool.update_exemptions(now);
@@ -143,6 +145,10 @@ bool is_lossless_lane_exempt(bool has_shared_loss) {
 TEST(LanePoolTest, LaneThatHasSharedAnOverflowIsNotExemptedByOneWindowWithoutLoss) {
   EXPECT_FALSE(is_lossless_lane_exempt(/*has_shared_loss=*/true));
   EXPECT_TRUE(is_lossless_lane_exempt(/*has_shared_loss=*/false));
+}
+
+TEST(LanePoolTest, LaneThatHasSharedAnOverflowIsExemptFromALaterFaultOfTheOthers) {
+  EXPECT_TRUE(is_lossless_lane_exempt(/*has_shared_loss=*/true, /*second_loss_percent=*/40));
 }
 
 // The share of seeds on which a backoff starts within 16 reports of a change of the delay. get_delay maps the number

@@ -1015,12 +1015,15 @@ TEST_P(TurnSharedRelayTest, ClientThatReturnsDuringAPartitionOfItsRelaysStaysThe
   for (const auto& clients : clients_) {
     for (TurnTestClient* client : clients) client->refresh_allocation(0);
   }
+  size_t record_count = 0;
   for (const RelayId relay : {1, 2}) {
     for (const CallQuality& record : mesh_.get_relay(relay).build_load_report().ended_calls) {
+      ++record_count;
       EXPECT_LE(record.counts.expected_packets[0] - record.counts.on_time_packets[0], 25) << relay;
       EXPECT_LE(record.counts.longest_audio_gap_ms, 500) << relay;
     }
   }
+  EXPECT_GE(record_count, 2);
 }
 
 TEST_P(TurnSharedRelayTest, PausedRelayReportsOnlyTheOutageBeforeTheTakeover) {
@@ -1105,6 +1108,7 @@ TEST(TurnDrainedRegionTest, IceRestartOfBothParticipantsMovesTheirMediaToTheNewP
   for (const size_t index : {0, 1}) EXPECT_EQ(count_packets({old_clients[index], new_clients[index]}), 500);
   for (const RelayId relay : {1, 3}) {
     const LoadReport report = mesh.get_relay(relay).build_load_report();
+    EXPECT_FALSE(report.ended_calls.empty()) << relay;
     for (const CallerStatusChange& change : report.status_changes) EXPECT_EQ(change.reason, StatusReason::kNone);
     for (const CallQuality& record : report.ended_calls) {
       EXPECT_NE(record.session.end, SessionEnd::kLost);

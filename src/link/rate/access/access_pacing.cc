@@ -72,8 +72,6 @@ void pace_at_capacity(const PacingInputs& inputs, DataRate capacity, RateDecisio
       controller.counts_packets()
           ? kMaxDatagramSize
           : std::clamp(size, is_policed ? kMinAccessDatagramSize : kMinDatagramSize, kMaxDatagramSize);
-  if (is_policed && controller.holds_datagram_size())
-    decision.max_datagram_size = std::clamp(inputs.former_datagram_size, decision.max_datagram_size, kMaxDatagramSize);
   if (is_policed) decision.audio_lead_bytes = 0;
   decision.rate = capacity * kPacingGain;
   const auto datagram_bytes = static_cast<double>(decision.max_datagram_size);

@@ -20,8 +20,6 @@ struct PacingInputs {
   // See AccessWindow::get_lateness.
   Duration lateness{};
   bool expects_stalls = false;
-  // RateDecision::max_datagram_size of the previous decision.
-  size_t former_datagram_size = SIZE_MAX;
 };
 
 // Feedback is a round trip and a queue old, so the present queue is predicted from what was sent since.

@@ -117,9 +117,9 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   last_mile_->last_receive_time_ = std::max(last_mile_->last_receive_time_, summary.last_receive_time);
   if (stream_.track_video_start(summary, has_offered_video_)) get_controller().discard_pending_feedback(now);
 
-  const size_t former_datagram_size = std::exchange(decision.rate, {}).max_datagram_size;
+  decision.rate = {};
   if (!is_standby()) {
-    decide_rate(summary, former_datagram_size, decision.rate);
+    decide_rate(summary, decision.rate);
   } else if (video_demand_ == DataRate()) {
     // The replay of a failover must not wait for the transmission of whole large datagrams on both callers' links.
     decision.rate.max_datagram_size = kMinAccessDatagramSize;
@@ -153,7 +153,7 @@ void AccessPolicy::update_decision(const LinkSummary& summary, LinkDecision& dec
   decision.deferred_feedback_tolerance = is_constrained ? 0ms : kDeferredFeedbackTolerance;
 }
 
-void AccessPolicy::decide_rate(const LinkSummary& summary, size_t former_datagram_size, RateDecision& decision) {
+void AccessPolicy::decide_rate(const LinkSummary& summary, RateDecision& decision) {
   const Instant now = summary.now;
   const AccessDemand& demand = get_demand();
   AccessRateController& controller = get_controller();
@@ -192,8 +192,7 @@ void AccessPolicy::decide_rate(const LinkSummary& summary, size_t former_datagra
   stream_.is_active() ? update_encoder_rates(now, 0us, 0)
                       : update_encoder_rates(now, queue_delay, summary.backlog_bytes);
   decision.discards_broken_video = true;
-  decide_pacing({summary, controller, history_, demand, predicted_delay, lateness, window_.expects_stalls(now),
-                 former_datagram_size},
+  decide_pacing({summary, controller, history_, demand, predicted_delay, lateness, window_.expects_stalls(now)},
                 decision);
   // Only the pause of audio paces a link without a capacity. The missing feedback then waits in a queue.
   const bool is_paused = !decision.capacity && decision.rate > DataRate();

@@ -57,7 +57,7 @@ class AccessPolicy final : public LinkPolicy {
   bool adapts_to_fades(Instant now) const {
     return get_demand().has_adaptive_video() && window_.expects_stalls(now) && !stream_.is_active();
   }
-  void decide_rate(const LinkSummary& summary, size_t former_datagram_size, RateDecision& decision);
+  void decide_rate(const LinkSummary& summary, RateDecision& decision);
   DataRate get_window_rate() const;
   DataRate get_video_share(DataRate media_rate) const;
   void update_encoder_rates(Instant now, Duration queue_delay, size_t backlog_bytes);

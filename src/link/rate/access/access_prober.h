@@ -18,10 +18,10 @@ class AccessProber {
   // The capacity has just been measured.
   void postpone_pulses(Instant now, bool has_capacity_fallen);
 
-  // From the start of a pulse until its feedback.
   // The next pulse is due at once, and has the highest gain.
   void expedite_pulses();
 
+  // From the start of a pulse until its feedback.
   bool is_active() const { return pulse_.has_value(); }
   // Zero outside a pulse.
   DataRate get_pulse_rate(Instant now) const { return pulse_ && now < pulse_->end_time ? pulse_->rate : DataRate(); }

@@ -45,7 +45,6 @@ class AccessRateController {
   // Only ever true for an adaptive encoder on a stalling link.
   bool has_deep_fades(Instant now) const { return fade_ceiling_.has_deep_fades(now); }
   bool has_lost_burst(Instant now) const { return limiter_.has_lost_burst(now); }
-  bool holds_datagram_size() const { return limiter_.holds_datagram_size(); }
   bool counts_packets() const { return limiter_.counts_packets(); }
   double get_random_loss_fraction() const { return limiter_.get_random_loss_fraction(); }
 

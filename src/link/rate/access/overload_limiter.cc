@@ -50,8 +50,6 @@ constexpr double kFirstRoundGain = 0.9;
 constexpr double kLaterRoundGain = 0.65;
 // These reduce the rate to a quarter.
 constexpr int kMaxLaterRoundCount = 3;
-// Below this loss, the first test of a link also shrinks the datagrams, which avoids a small MTU sooner.
-constexpr double kMinSizeHoldingLoss = 0.2;
 // A signal and two rounds.
 constexpr Duration kCapacityMemory = 3s;
 constexpr int kMinRoundSampleCount = 14;
@@ -244,9 +242,6 @@ void OverloadLimiter::start_round(Test& test, const AccessMeasurement& measureme
   const DataRate min_rate =
       demand.speech_rate * kAudioHeadroom + (keeps_redundancy ? demand.reserved_redundancy_rate : DataRate());
   test.reference = run_;
-  // A policer whose bucket is too small for the datagrams drops more than random loss can.
-  test.holds_datagram_size = (limit_ || run_.get_loss_fraction() > kMinSizeHoldingLoss) && demand.has_video() &&
-                             run_.get_loss_fraction() < kMaxRandomLoss;
   test.rate = std::max(run_.get_delivery_rate() * (gain / (1 - random_loss_fraction_)), min_rate);
   discard_pending_loss(measurement.now);
 }

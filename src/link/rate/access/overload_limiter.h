@@ -26,8 +26,6 @@ class OverloadLimiter {
   void record_capacity(Instant now, DataRate capacity);
   bool is_testing() const { return test_.has_value(); }
   bool is_in_pacing_round() const { return test_ && test_->is_pacing_round; }
-  // Whether the running round must change only the rate. Smaller datagrams would also end a random loss of large ones.
-  bool holds_datagram_size() const { return test_ && test_->holds_datagram_size; }
   // Whether the bottleneck has recently dropped datagrams, or is suspected to.
   bool has_overflowed(Instant now) const;
   // Whether that loss came without a queue.
@@ -68,7 +66,6 @@ class OverloadLimiter {
     bool is_first_round = true;
     // rate is above the rate in use, so the round only spreads frames in time.
     bool is_pacing_round = false;
-    bool holds_datagram_size = false;
   };
 
   // Without video, a limit could only remove the repair of audio.

@@ -37,6 +37,8 @@ constexpr Duration kCongestionMemory = 1s;
 // must also have under this share of the other lanes' loss over the whole congestion, weighted with this half-life.
 constexpr double kMaxExemptLongTermShare = 0.3;
 constexpr Duration kLongTermLossHalfLife = 5s;
+// The probes of a known bottleneck lose less, so more is a new fault, of which earlier loss tells nothing.
+constexpr double kMaxOverflowLoss = 0.3;
 
 bool is_congested(const Delivery& lane) {
   return lane.get_loss() > kMinCongestedLoss || lane.queue_delay > kMinCongestedQueueDelay;
@@ -173,11 +175,11 @@ void LanePool::update_exemptions(Instant now) {
     // Small datagrams pass a full queue or a policer more easily, so they count by their bytes.
     const double datagram_count =
         std::min(own.datagram_count, shared.datagram_count * own.sent_bytes / (shared.sent_bytes + 1));
-    const bool lacks_loss = shared.get_loss() > kMinConclusiveLoss &&
-                            shared.get_loss() * shared.datagram_count >= kMinExpectedLossCount &&
-                            shared.get_loss() * datagram_count >= kMinExpectedLossCount &&
-                            own.get_loss() < shared.get_loss() * kMaxExemptShare &&
-                            lane.lost_bytes < lane.expected_lost_bytes * kMaxExemptLongTermShare;
+    const bool lacks_loss =
+        shared.get_loss() > kMinConclusiveLoss && shared.get_loss() * shared.datagram_count >= kMinExpectedLossCount &&
+        shared.get_loss() * datagram_count >= kMinExpectedLossCount &&
+        own.get_loss() < shared.get_loss() * kMaxExemptShare &&
+        (shared.get_loss() > kMaxOverflowLoss || lane.lost_bytes < lane.expected_lost_bytes * kMaxExemptLongTermShare);
     const bool lacks_queue = shared.queue_delay >= kMinConclusiveQueueDelay &&
                              to_seconds(own.queue_delay) < to_seconds(shared.queue_delay) * kMaxExemptShare;
     const bool covers_range = to_seconds(own.duration) >= to_seconds(shared.duration) * kMinCoveredShare;
