@@ -75,3 +75,29 @@ A model that wrote none of the changes read every existing test that lost or cha
 | The three clock tests and the two unchecked spans above | They have the limits of 0.3.0 again wherever the step is decidable. |
 | `check_node_health` | `check_loss_is_reported` now requires the report, in the scenario `link_faults`. |
 | All others | As strict, or stricter. |
+
+# Checks of the fixes K980 to K1101
+
+Simulated at 49219eb7, and the sweep at 591ceba5, beside 219f7c06 on the same new seeds. K1088's and K268's fixes were undone afterwards, and K1080's was narrowed.
+
+| Check | 219f7c06 | Now |
+|---|---|---|
+| 157 regression scenarios on seeds 864001 to 864004: failing seeds | 34 | 12; no scenario has three more |
+| `search-faults`, 300 seeds from 861000001: plain, `--clock-faults`, `--unreported-clock-faults`, `--cpu-faults` | 1, 1, 4, 4 | 0, 1, 3, 0 |
+| `--many-workers --cpu-faults`, 40 seeds | 1 | 0 |
+| Scorecard, 16 cases a family from 862001: breaches; bad windows; families below their required level | 1; 0.55%; 3 | 1; 0.59%; 1 |
+| `world_mobile`, seeds 8631 and 8632: bad windows; longest gap | 0.10, 0.07%; 324 ms | 0.04, 0%; 313 ms |
+| `herding_cut`, the same seeds | 0.08, 0.16% | 0.13, 0.16% |
+| `cpu_faults`; `cpu_overload` | 9.1%; 0% | 9.1%; 0% |
+
+The sweep's two failing seeds of `cut_onto_policed_detour` were a regression: see [K268](bugs/K268-loss-of-large-datagrams.md). It now passes 32 of 32.
+The scorecard's breach is case 862015 of `herd`, with a flow at 88.9%. That case has gaps over 1 s on 2 of 4 seeds at 14cb899d, and on none of 20 after the last changes. It was not traced.
+
+## Original cases
+
+At 14cb899d, on a loaded machine, the cases of K1 to K274 failed only for K103, K106, K107, K108 and K138, which are open. 15 could not be measured. The 46 cases of K702 to K711 and K747 to K756 passed at cb97462d.
+
+## Changed tests
+
+A model that wrote none of the changes read them from 14cb899d to e486f59f, and found no test or bound of 14cb899d weaker. It approved the replacement of one test of `CpuBudgetTest`, which required a removed formula.
+Tests that came with a fix became expected failures where that fix was undone: four seeds of the clocks (K1006), `CollapsedLink.StalledLanes*` (K1088) and, after that review, `LargeDatagramLossTest` (K268).
