@@ -18,3 +18,5 @@ A later model-run test saw 10 of 10 deleted calls return on a paused follower, b
 **What remains.** A backend's own request can be delayed on its way to a node, and the API has no conditional writes. The manual tells backends to reset such connections.
 
 **Its tester** saw none of 1,383 refused and then deleted calls return, under eight kinds of pauses, cuts and stops. Its lead was the paused node, whose fix came afterwards.
+
+`ConnectivityTest.ChangeThatWaitedForAPausedNodeIsRefused` failed once in CI: the `DELETE` got 503 and was executed. The test sent it right after `kill`, which returns before a process has stopped, so the node could forward it before the pause. The test now waits for the stop.

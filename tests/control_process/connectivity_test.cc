@@ -1,5 +1,6 @@
 // Control nodes that are cut from relays or from each other, or have just started.
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <future>
@@ -113,6 +114,8 @@ TEST_F(ConnectivityTest, ChangeThatWaitedForAPausedNodeIsRefused) {
   // Leaves an open connection, on which the next request needs no proof of the server.
   ASSERT_TRUE(cluster_.send_request(follower_, "GET", "/v1/calls/first").has_status(200));
   cluster_.get_process(follower_).send_signal(SIGSTOP);
+  // Its threads run until each has taken the signal, and could still forward the request.
+  ASSERT_GT(waitpid(cluster_.get_process(follower_).get_pid(), nullptr, WUNTRACED), 0);
   auto result = std::async(std::launch::async,
                            [&] { return cluster_.send_request(follower_, "DELETE", "/v1/calls/first", "", 60s); });
   std::this_thread::sleep_for(6s);
