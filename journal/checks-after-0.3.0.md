@@ -101,3 +101,6 @@ At 14cb899d, on a loaded machine, the cases of K1 to K274 failed only for K103, 
 
 A model that wrote none of the changes read them from 14cb899d to e486f59f, and found no test or bound of 14cb899d weaker. It approved the replacement of one test of `CpuBudgetTest`, which required a removed formula.
 Tests that came with a fix became expected failures where that fix was undone: four seeds of the clocks (K1006), `CollapsedLink.StalledLanes*` (K1088) and, after that review, `LargeDatagramLossTest` (K268).
+
+The independent check's short form failed now and then on `node_health`, once in CI. Since K756, `status` reports that scenario's lossy link for good, so the wait for a healthy mesh always ran out, and its last sample decided.
+The control nodes talk over that link too, and one sample can catch a real timeout. The wait now ends at the first sample without other problems, as on 0.3.0. That probably explains the earlier failure above as well.

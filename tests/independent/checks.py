@@ -283,15 +283,20 @@ def check_admission_progress(record, span):
     return Result(f"{len(times)} admissions, the first after {(min(times) - start_us) // 1000} ms", [])
 
 
+def omit_permitted_link_problems(record, problems):
+    """Omits the loss of each link that still loses 10% or more."""
+    link_prefixes = [f"The link from {source} to {target} loses " for pair, percent in record.link_loss_percents.items()
+                     if percent >= 10 for source, target in (pair, pair[::-1])]
+    return [problem for problem in problems if not problem.startswith(tuple(link_prefixes))]
+
+
 def check_node_health(record):
     """No process may exit by itself. At the end, the mesh must report each false wall clock. Its only other
     problem may be the loss of a link that still loses 10% or more."""
     prefixes = {name: f"Relay {name} has a wall clock that its neighbours"
                 for name in record.false_clock_relays + record.outvoted_clock_relays}
-    link_prefixes = [f"The link from {source} to {target} loses " for pair, percent in record.link_loss_percents.items()
-                     if percent >= 10 for source, target in (pair, pair[::-1])]
-    breaches = [problem for problem in record.final_problems
-                if not problem.startswith((*prefixes.values(), *link_prefixes))]
+    breaches = [problem for problem in omit_permitted_link_problems(record, record.final_problems)
+                if not problem.startswith(tuple(prefixes.values()))]
     breaches += [f"the false wall clock of {name} is not reported" for name in record.false_clock_relays
                  if not any(problem.startswith(prefixes[name]) for problem in record.final_problems)]
     return Result("", record.unexpected_exits + breaches)

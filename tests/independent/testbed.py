@@ -164,9 +164,11 @@ class Testbed:
     def wait_for_health(self):
         """Returns the problems that remain after HEALTH_TIMEOUT_S."""
         deadline = time.monotonic() + HEALTH_TIMEOUT_S
-        while (problems := self.backend.fetch_problems()) and time.monotonic() < deadline:
+        while True:
+            problems = checks.omit_permitted_link_problems(self.record, self.backend.fetch_problems())
+            if not problems or time.monotonic() >= deadline:
+                return problems
             time.sleep(0.2)
-        return problems
 
     def set_link(self, pair, **conditions):
         if "loss_percent" in conditions:
