@@ -162,7 +162,7 @@ class Testbed:
         time.sleep(max(0, time_s - self.get_time_s()))
 
     def wait_for_health(self):
-        """Returns the problems that remain after HEALTH_TIMEOUT_S."""
+        """Returns the problems that remain after HEALTH_TIMEOUT_S, without the loss of links that are still lossy."""
         deadline = time.monotonic() + HEALTH_TIMEOUT_S
         while True:
             problems = checks.omit_permitted_link_problems(self.record, self.backend.fetch_problems())
@@ -171,8 +171,7 @@ class Testbed:
             time.sleep(0.2)
 
     def set_link(self, pair, **conditions):
-        if "loss_percent" in conditions:
-            self.record.link_loss_percents[pair] = conditions["loss_percent"]
+        self.record.link_loss_percents[pair] = conditions.get("loss_percent", 0)
         for link in self.network.links[pair]:
             link.set_conditions(**conditions)
 
