@@ -28,14 +28,12 @@ enum class CpuWork : uint8_t {
   kHandshake,
   // Publishing a caller's location at three relays, and their replies.
   kRendezvous,
-  // The first seconds of a caller that moves here because its own relay sheds it.
-  kInvitation,
 };
 
-// bench/cpu/calibrate.py measures these on real processes (docs/cpu.md). The costs of a copy, a detour, a hello, a
-// rendezvous and an invitation are estimates.
+// bench/cpu/calibrate.py measures these on real processes (docs/cpu.md). The costs of a copy, a detour, a hello and a
+// rendezvous are estimates.
 constexpr CpuTime get_cpu_cost(CpuWork work) {
-  constexpr std::array kMicroseconds{113.0, 1.9, 7.5, 0.0004, 1.8, 4.0, 4.0, 0.24, 3.0, 59.0, 30.0, 2000.0};
+  constexpr std::array kMicroseconds{113.0, 1.9, 7.5, 0.0004, 1.8, 4.0, 4.0, 0.24, 3.0, 59.0, 30.0};
   return CpuTime{kMicroseconds[static_cast<size_t>(work)]};
 }
 

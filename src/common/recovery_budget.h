@@ -39,9 +39,8 @@ class RecoveryBudget {
   static constexpr double kSpareShare = 0.5;
   static constexpr CpuTime kBurstTime = 400ms;
 
-  // As the bucket empties, copies stop first, and detours last. Invitations have a bucket of their own.
+  // As the bucket empties, copies stop first, and detours last.
   static double get_reserved_share(CpuWork work) {
-    if (work == CpuWork::kInvitation) return 0.75;
     return work == CpuWork::kCopy ? 0.5 : work == CpuWork::kDetour ? 0 : 0.25;
   }
 
