@@ -39,3 +39,11 @@ Each entry is from a separate model-run test, of the fix as it stood then. The t
 - The original case passes unchanged.
 - The original script passes. Without a leader, a deleted call carried audio for up to 4.6 s; in a later test it got
   none.
+
+## Revocations that a leader loses
+
+A deletion just before an election reached a relay only when it next listed the call's slice, up to 9 s later. Every node now keeps the revocations of the last 2 s in which a leader stored batches, and a new leader repeats them.
+`AdmissionTest.RevocationThatALeaderLoses*` and `.NewLeaderRepeats*` failed without that. It costs 24 bytes for each such revocation. A follower knows only the first relays of the tickets, so other relays still wait for the listing, as does one whose reply is lost.
+
+Without a leader, a deleted call still attaches at a relay that lacks its revocation (`AdmissionTest.DeletedCallIsExpected*`). With all control nodes down, no design can tell that relay, and it must carry the admitted calls, whose tickets look the same.
+Revocations from followers were not built: one that is cut off during a restore would end calls that the ledger has again, which is this bug's first form.

@@ -18,3 +18,5 @@ Rejected, and not built:
 - Counting each session without an entry as lost. A relay repeats sessions that a node already has through a peer, so that gives false alarms.
 
 Tests: `CallHistoryTest.SessionOfAReopening*`, `CallHistoryTableTest`, `ApiTest.CallRecordsResumeAfterAFailedWrite`.
+
+A node still loses the records beyond that queue (`UnwrittenRecordsTest`, an expected failure). With a disk that takes nothing and bounded memory, it can only drop them or stop admitting calls. The other nodes have them.

@@ -27,3 +27,7 @@ Cost: the node loads its ledger again after the restart.
 
 - Refusing etcd 3.5 excludes Debian 13.
 - Closing only the sockets needs `CAP_NET_ADMIN`, or `pidfd_getfd` on the child.
+
+## What remains
+
+The 15 s stay, and `StaleConnectionMonitorTest.HalfOpen*` is the expected failure for the 7 s before the restart. A shorter wait would restart members of etcd 3.4 that are about to recover, and those in an ordinary election.

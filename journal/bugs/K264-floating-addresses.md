@@ -10,11 +10,13 @@ request, without `bind_ip`, because etcd has none either. An address that the no
 the remedy, which `bootstrap` and `status` print. `source_ips` in `hosts.toml` adds addresses to the certificate. It changes no key of
 `control.toml`, so `init` compares it with the certificate itself.
 
-Limits: behind a NAT with a pool, every address must be listed. A node whose `etcd_peer_url` has a DNS name gets no diagnosis,
-because etcd's `checkCertSAN` then also accepts an address through DNS, and the certificate alone would give false reports. That function
-accepts a certificate without any subject alternative name from every address; `init` issues none.
+Limits: behind a NAT with a pool, every address must be listed. The last section has the attempt to lift that.
+etcd's `checkCertSAN` accepts a certificate without any subject alternative name from every address; `init` issues none.
 
-Tests: `SourceAddressTest`, `NodeFaultTest.PeerPortAcceptsACertificateOnlyFromAnAddressThatItNames`.
+That function also accepts an address through the DNS names of a certificate, so for a node whose `etcd_peer_url` has a name, the certificate alone would give false reports.
+Such a node needs two probes in a row that are sent after a complete handshake and get no response. The first version counted only the failures of peers that serve, and so said nothing in a real `bootstrap`.
+
+Tests: `SourceAddressTest`, `SourceAddressDiagnosisTest`, `NodeFaultTest.PeerPortAcceptsACertificateOnlyFromAnAddressThatItNames`.
 
 ## Rejected: skipping the comparison (commit eca69aa6)
 

@@ -124,3 +124,5 @@ connection, so a listener that appears after the proof would get the token. Bind
 So the page sends an HMAC of the node's name and a nonce of its process, which that process accepts for `GET`. It learns the name when it loads,
 so a listener cannot obtain the credential of another node. Only that credential is in `sessionStorage`, which the listener's own page could read after a reload.
 A user who types the token into such a page still loses it; only TLS prevents that.
+
+`ServerProofTest.ListenerIsExpected*` is the expected failure for a client that checks no proof. It sends the token before any server has answered, so no change of the server can prevent that.

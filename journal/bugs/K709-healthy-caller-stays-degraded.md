@@ -18,7 +18,10 @@ and write the recovery. That costs one entry of a report for each opening. `Turn
 **After a restart of the node.** It has no statuses from before its start, but it has the sessions, from its disk or from the relay. One that timed out and had any degradation now marks its participant.
 That can cost one redundant healthy event. `TurnCallerMonitorTest.OpeningAfterARestartEnds*` failed without it.
 
-**Left.** If the relay has crashed too, or has not yet reported the timeout, no session tells of the degradation. A healthy event for every opening of a call that is older than the node would cover that,
-with up to two million events after each restart at the peak. `TurnCallerMonitorTest.OpeningAfterARestartIsExpected*` is the expected failure.
+It also [copies the degraded participants of the other nodes](K946-standby-listing-defeats-the-hold.md#a-restarted-node-asks-the-others). `TurnCallerMonitorTest.OpeningAfterARestartEndsADegradationThatAnother*` and, on real nodes,
+`EventStreamTest.OpeningAfterARollingRestart*` failed without that.
+
+**Left.** If all nodes restart at once, and the relay has crashed too or has not yet reported the timeout, nothing tells of the degradation. A healthy event for every opening of a call that is older than the node would cover that,
+with up to two million events after each restart at the peak. `TurnCallerMonitorTest.OpeningAfterARestartOfAll*` is the expected failure.
 
 **Tests.** `StatusChangeTest.*`.

@@ -26,4 +26,8 @@ Only the leader that saw the close knew of it, so after an election the caller s
 
 **Test.** `RelayMembershipTest.HangUpBeforeAnElectionEndsARestoredCallUnlessItWasOpenedAgain`, which failed without the fix.
 
-**What remains.** A leader that has restarted since the hang-up, or missed its report, does not know of it (the expected failure `RelayMembershipTest.HangUpBeforeAnElectionIsExpected*`).
+## After a restart
+
+A node that restarts [copies the hang-ups of the others](K946-standby-listing-defeats-the-hold.md#a-restarted-node-asks-the-others). `HangUpBeforeARestartTest.EndsARestoredCall` failed without that.
+
+**What remains.** The leader does not know of a hang-up if all nodes have restarted at once since (`HangUpBeforeARestartTest.IsExpected*`), or if it has missed that report while it ran.

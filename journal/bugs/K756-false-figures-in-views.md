@@ -16,7 +16,8 @@ The independent check required "No problems." at the end of a scenario whose lin
 
 **Cost.** None measured.
 
-**What remains.** A link that loses 75 to 90% is no problem in the second or two after each redial.
+**A link that loses 75 to 90% was no problem** in the second or two after each redial. A link that has been down now stays one until its loss is known, which also follows a true repair.
+`MeshViewTest.LinkThatWasDownIsAProblemUntilItsLossIsKnown` failed without that.
 
 **A healthy relay was accused for 2 s** after another's black hole had ended. The recovered relay's own answer cleared it of a silence that it had caused, which left the relay behind it as the only suspect.
 An answer that narrows an old finding now withdraws it for one probe, so a true finding can be absent for 1 s. `SilentRouteLogTest.LateAnswerOfOneSuspect*` failed without that. The cause is from reading; the browser's case was not run again.

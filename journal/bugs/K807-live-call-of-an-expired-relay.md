@@ -16,3 +16,6 @@ and have appeared nowhere else (`HeldCalls`). They stay admitted until the relay
 **What remains.** Callers that move to a relay behind its partition are unseen, and so are all to a leader that has started since. Their call gets 404 until it is restored. [K946](K946-standby-listing-defeats-the-hold.md) replaced the rule for "appeared nowhere else".
 
 **Its tester** saw the calls held, except on a relay that the policy drains, which the first version took for one that had exited (`AbsentRelayTest.LiveCallOfARelayThatThePolicyDrainsOutlastsItsExpiry`).
+
+**No rule can separate the rest.** Callers that move behind the partition, and callers whose devices both die at that moment, cause the same reports on every relay that a node hears. So a rule that holds the first call holds the second too,
+and with one absent relay that is every abandoned call. The release stays reversible instead.

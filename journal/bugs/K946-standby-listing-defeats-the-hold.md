@@ -22,5 +22,19 @@ The finder's script passes on real processes with the fix (one run).
 **A later tester** defeated the hold in two more ways.
 
 - A repeated `PUT` counted as a listing by the standby. The listing now has its own time, which costs 8 bytes a call. `AbsentRelayTest.LiveCallOutlastsAnExpiryAlthoughItsAdmissionIsRepeated` failed without that, and the tester's case passes.
-- A node that restarts just after the partition, and leads before the list is stored, has no list. That is open. Holding every unlisted call that was placed on the relay would keep abandoned calls for 200 minutes after a plain crash (K274).
-  Storing the list at the relay's first silence would write all lists whenever the leader is cut off. Left to try: ask the other nodes for it.
+- A node that restarts just after the partition, and leads before the list is stored, has no list. Holding every unlisted call that was placed on the relay would keep abandoned calls for 200 minutes after a plain crash (K274).
+  Storing the list at the relay's first silence would write all lists whenever the leader is cut off. The next section has the fix.
+
+## A restarted node asks the others
+
+A node now copies `CallObservations` from every other node: the remaining calls of each relay whose reports are overdue, recent hang-ups ([K731](K731-restored-call-hides-hang-up.md)) and degraded participants ([K709](K709-healthy-caller-stays-degraded.md)).
+It does so at its start, after each load of the ledger, and once more 10 s later, for a relay that fell silent meanwhile. It passes the copies on, so a rolling restart keeps them.
+Asking only when the list is due would fail after such a restart. Each page covers about 8,000 calls, which bounds the time under the lock. Nodes of 0.3.0 answer 404.
+
+A restarted node takes a standby's old listing for a move. So for a copied list, only a listing over 11 s after the relay's last report counts as one.
+
+**Tests.** `AbsentRelayTest.LiveCallOutlastsAnExpiryAlthoughARollingRestart*` and `.ObservationsOfSeveralPages*` failed without the copy.
+
+**Cost.** Up to three passes over each other node's calls for a restart; their time at 1.5 million calls was not measured. A call that moves within those 11 s and is then abandoned can stay admitted for 200 minutes.
+
+**Still open.** If all nodes restart at once, none has the list (`AbsentRelayTest.RestartOfAllNodes*`). Only a disk could keep it, and every relay's list changes all the time.

@@ -9,6 +9,7 @@
 #include "control/held_calls.h"
 #include "control/idle_evidence.h"
 #include "control/placement.h"
+#include "control/recent_revocations.h"
 #include "control/relay_membership.h"
 #include "control/relay_outbox.h"
 #include "control/released_calls.h"
@@ -29,6 +30,8 @@ constexpr int kSweepsPerIdleTimeout = 4;
 constexpr size_t kSweepsPerPurge = 64;
 // Bounds one poll's work after a stall.
 constexpr size_t kMaxShardsPerPoll = kShardCount / 4;
+// Bounds the time for which list_observations holds the service's lock to about a millisecond.
+constexpr size_t kCallsPerObservationPage = 8192;
 // A stopped relay is out of contact by then. A node that forwards a request waits at least 3.2 s.
 constexpr Duration kMaxRemovalWaitTime = 2800ms;
 
@@ -101,7 +104,12 @@ class AdmissionService::Implementation {
     return Ledger([this](const CallRecord& record, Instant min_admission_time) {
       quality_store.add_call(record);
       // A leader deletes before the batch is stored.
-      if (!leader_since) call_histories.add_deletion(record, min_admission_time, false);
+      if (leader_since) return;
+      call_histories.add_deletion(record, min_admission_time, false);
+      // A load of the ledger replays old deletions.
+      if (record.is_released || call_histories.get_ledger_time() == kDistantPast) return;
+      for (RelayId relay : list_attached_relays(record, {}))
+        recent_revocations.add_revocation(call_histories.get_observed_time(), relay, record.call_id);
     });
   }
 
@@ -285,7 +293,10 @@ class AdmissionService::Implementation {
 
   void release_call(const CallEntry& entry) {
     run_when_confirmed([this, record = entry.get_record(), activity = entry.activity, time = entry.min_admission_time] {
-      for (RelayId relay : list_attached_relays(record, activity)) outbox.add_revocation(relay, record.call_id);
+      for (RelayId relay : list_attached_relays(record, activity)) {
+        outbox.add_revocation(relay, record.call_id);
+        recent_revocations.add_revocation(call_histories.get_observed_time(), relay, record.call_id);
+      }
       call_histories.add_deletion(record, time, true);
     });
     ledger.delete_call(entry);
@@ -451,11 +462,13 @@ class AdmissionService::Implementation {
   Ledger ledger;
   // The last batch that an earlier ledger had applied.
   uint64_t cleared_sequence = 0;
+  uint64_t clear_count = 0;
   RelayRegistry registry;
   RelayMembership membership;
   HeldCalls held_calls{config, ledger, registry};
   CapacityPlanner planner;
   RelayOutbox outbox;
+  RecentRevocations recent_revocations;
   std::optional<CallError> admission_error;
   std::optional<CallError> write_error;
   std::optional<MeshTime> relay_time;
@@ -496,6 +509,7 @@ bool AdmissionService::apply_parsed_batch(const ParsedBatch& batch) {
   self.ledger.set_min_admission_time(self.call_histories.get_ledger_time());
   if (!self.ledger.apply_parsed_batch(batch)) return false;
   self.call_histories.record_applied_sequence(batch.sequence);
+  self.recent_revocations.record_batch(self.call_histories.get_observed_time());
   if (starts_load && self.ledger.get_applied_sequence() > self.cleared_sequence + 1) self.quality_store.forget_names();
   if (previous == self.ledger.get_directory()) return true;
   if (*previous == *self.ledger.get_directory()) self.membership.forget_unlisted_relays(self.poll_time);
@@ -512,7 +526,10 @@ void AdmissionService::clear_ledger() {
   Implementation& self = *implementation_;
   self.cleared_sequence = std::max(self.cleared_sequence, self.ledger.get_applied_sequence());
   self.ledger = self.make_empty_ledger();
+  ++self.clear_count;
   self.call_histories.record_ledger_reload();
+  // The next ledger may be a backup that has those calls.
+  self.recent_revocations = {};
   // The reloaded log has these again, unless they were removed in a part of it that is gone.
   for (const RelayId id : std::set(self.registry.get_reached_relays())) {
     if (self.registry.find_relay(id) == nullptr && !self.registry.is_reachable(self.poll_time, id))
@@ -525,6 +542,7 @@ void AdmissionService::become_leader(Instant now) {
   if (is_leader()) return;
   self.leader_since = self.sweep_time = now;
   self.held_calls.forget_searches();
+  self.recent_revocations.repeat_revocations(self.outbox);
   self.planner.invalidate_view();
   for (const auto& [id, state] : self.registry.get_relays()) {
     self.registry.set_reserved_caller_count(id, self.ledger.get_reservations().get_caller_count(id));
@@ -635,6 +653,7 @@ std::vector<ConfirmationCallback> AdmissionService::confirm_batch_and_take_waite
   record_ledger_head(self.taken_batch_time, get_applied_sequence());
   if (self.taken_batch_is_write) self.ledger.confirm_batch();
   for (const auto& action : waiters->actions) action();
+  self.recent_revocations.record_batch(self.call_histories.get_observed_time());
   self.call_histories.record_applied_sequence(get_applied_sequence());
   return std::move(waiters->requests);
 }
@@ -741,6 +760,42 @@ void AdmissionService::record_ledger_head(Instant time, uint64_t sequence) {
 }
 
 CallHistoryTable& AdmissionService::get_call_histories() { return implementation_->call_histories; }
+
+CallObservations AdmissionService::list_observations(Instant now, size_t first_shard_index) {
+  Implementation& self = *implementation_;
+  CallObservations page;
+  size_t end_index = first_shard_index;
+  for (size_t count = 0; count < kCallsPerObservationPage && end_index < kShardCount; ++end_index) {
+    for (const CallTable* table : {&self.ledger.get_calls(), &self.ledger.get_released_calls()}) {
+      const auto& entries = table->get_shard_entries(end_index);
+      count += entries.size();
+      for (const auto& entry : entries) prefetch_bytes(&entry->activity, sizeof entry->activity);
+      for (const auto& entry : entries) {
+        if (entry->activity.hang_up.is_recent()) page.hang_ups.push_back({entry->call_id, entry->activity.hang_up});
+      }
+    }
+  }
+  constexpr CallId kIdsPerShard = UINT64_MAX / kShardCount + 1;
+  // On the last page, the product wraps to 0.
+  const CallIdRange range{first_shard_index * kIdsPerShard, end_index * kIdsPerShard - 1};
+  page.degradations = self.call_histories.get_degraded_callers().list_degradations(now, range);
+  page.listings = self.held_calls.list_observations(now, range);
+  page.next_shard_index = end_index % kShardCount;
+  return page;
+}
+
+void AdmissionService::add_observations(Instant request_time, const CallObservations& page) {
+  Implementation& self = *implementation_;
+  for (const auto& [call_id, hang_up] : page.hang_ups) {
+    const CallEntry* entry = self.ledger.find_by_id(call_id);
+    if (entry != nullptr && !entry->activity.hang_up.is_recent()) entry->activity.hang_up = hang_up;
+  }
+  for (const ObservedDegradation& degradation : page.degradations)
+    self.call_histories.get_degraded_callers().add_degradation(request_time, degradation);
+  for (const ObservedListing& listing : page.listings) self.held_calls.add_observation(request_time, listing);
+}
+
+uint64_t AdmissionService::get_clear_count() const { return implementation_->clear_count; }
 
 size_t AdmissionService::get_call_count() const { return get_ledger().get_calls().get_call_count(); }
 

@@ -83,6 +83,14 @@ class AdmissionService {
   // Called at least every 100 ms. Releases abandoned calls, so take_batch follows.
   void poll(Instant now);
 
+  // The page that starts at first_shard_index, which is below kShardCount.
+  CallObservations list_observations(Instant now, size_t first_shard_index);
+  // Adds a page of another node, which made it no earlier than request_time. Without the ledger, only the degradations
+  // are kept.
+  void add_observations(Instant request_time, const CallObservations& page);
+  // Rises when clear_ledger discards observations.
+  uint64_t get_clear_count() const;
+
   size_t get_call_count() const;
   // Whether the relay can be given callers, and how many relays can.
   bool accepts_callers(Instant now, const RelayState& state) const;

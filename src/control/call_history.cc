@@ -337,7 +337,10 @@ std::shared_ptr<const CallRecord> CallHistoryTable::find_call_record(CallId call
     if (const CallEntry* call = table->find_by_id(call_id)) return std::make_shared<CallRecord>(call->get_record());
   }
   const auto entry = entries_.find(call_id);
-  return entry != entries_.end() ? entry->second.history.record : nullptr;
+  if (entry != entries_.end() && entry->second.history.record) return entry->second.history.record;
+  // A leader calls add_deletion only once the deletion is stored.
+  std::optional<CallRecord> record = ledger.find_replaced_record(call_id);
+  return record ? std::make_shared<CallRecord>(std::move(*record)) : nullptr;
 }
 
 // A change waits until the ledger is known to be newer. If its call is still unknown then, the call has been deleted.
@@ -414,7 +417,8 @@ void CallHistoryTable::check_entry(Instant now, CallId call_id, const Ledger& le
   const bool is_loading = !progress_.sees_all_deletions && cleared_sequence_ != 0;
   const bool is_live = history.record ? !is_loading && ledger.get_calls().find_by_id(call_id) != nullptr
                                       : ledger.get_calls().find_by_id(call_id) != nullptr ||
-                                            ledger_time_ < entry.check_time - kLiveCheckInterval;
+                                            ledger_time_ < entry.check_time - kLiveCheckInterval ||
+                                            ledger.find_replaced_record(call_id).has_value();
   if (is_live) {
     // A released call may have been restored.
     history.record.reset();

@@ -119,6 +119,7 @@ class CallHistoryTable {
   void record_applied_sequence(uint64_t sequence);
   // The ledger has every batch that was stored before this time.
   Instant get_ledger_time() const { return ledger_time_; }
+  DegradedCallerTable& get_degraded_callers() { return degraded_callers_; }
   Instant get_observed_time() const { return observed_time_; }
   void record_loss() { ++loss_count_; }
   void record_ledger_reload();

@@ -54,6 +54,8 @@ std::optional<CallReply> CapacityPlanner::admit_call(Instant now, CallRecord& re
 std::optional<CallReply> CapacityPlanner::admit_rate_change(Instant now, const CallRecord& current,
                                                             const CallRecord& changed) {
   refresh_view(now);
+  if (!has_cpu_for_rate_change(map_, ledger_.get_reservations(), current, changed))
+    return make_error_reply(CallOutcome::kRefused, "relay_capacity", "a relay of this call has no CPU for more video");
   std::array<double, 2> increase_kbit_s{};
   for (size_t index = 0; index < increase_kbit_s.size(); ++index) {
     increase_kbit_s[index] = static_cast<double>(get_reserved_audio_kbit_s(changed.participants[index])) -

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "common/limit_counter.h"
-#include "wire/load_report.h"
+#include "control/call_observations.h"
 
 namespace wovenline {
 
@@ -27,6 +27,19 @@ class DegradedCallerTable {
   bool was_degraded_before(Instant time, CallId call_id, ParticipantIndex participant) const {
     const auto entry = times_.find({call_id, participant});
     return entry != times_.end() && entry->second < time;
+  }
+
+  std::vector<ObservedDegradation> list_degradations(Instant now, CallIdRange range) const {
+    std::vector<ObservedDegradation> degradations;
+    for (auto entry = times_.lower_bound({range.first_id, 0});
+         entry != times_.end() && entry->first.first <= range.last_id; ++entry)
+      degradations.push_back({entry->first.first, entry->first.second, now - entry->second});
+    return degradations;
+  }
+
+  // The participant may have recovered since, which costs one redundant event at its next opening.
+  void add_degradation(Instant now, const ObservedDegradation& degradation) {
+    record_change(now - degradation.age, {degradation.call_id, degradation.participant, StatusReason::kPeerSilent});
   }
 
   void erase_call(CallId call_id) {

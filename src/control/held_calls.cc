@@ -25,6 +25,7 @@ bool was_listed_elsewhere(const CallActivity& activity, RelayId relay, Instant s
 void HeldCalls::record_report(Instant now, const LoadReport& report) {
   if (!listed_calls_.contains(report.contact.id))
     std::erase_if(listed_calls_, [&](const auto& entry) { return registry_.find_relay(entry.first) == nullptr; });
+  copied_listings_.erase(report.contact.id);
   auto& slices = listed_calls_[report.contact.id];
   std::array<std::vector<CallId>, kCallSliceCount> reported_slices;
   for (const ActiveCall& call : report.active_calls)
@@ -48,6 +49,28 @@ void HeldCalls::record_report(Instant now, const LoadReport& report) {
   }
 }
 
+std::vector<ObservedListing> HeldCalls::list_observations(Instant now, CallIdRange range) const {
+  std::vector<ObservedListing> listings;
+  for (const auto& [relay, contact] : *ledger_.get_directory()) {
+    ObservedListing listing{relay, now - get_report_time(relay)};
+    if (listing.report_age <= kOverdueTimeout) continue;
+    std::ranges::copy(list_remaining_calls(relay, range), std::back_inserter(listing.call_ids));
+    if (!listing.call_ids.empty()) listings.push_back(std::move(listing));
+  }
+  return listings;
+}
+
+void HeldCalls::add_observation(Instant now, const ObservedListing& listing) {
+  std::erase_if(copied_listings_, [&](const auto& entry) { return !ledger_.get_directory()->contains(entry.first); });
+  const Instant report_time = now - listing.report_age;
+  // The other node may have missed the relay's last reports.
+  if (report_time < get_report_time(listing.relay) - kSilenceTimeout) return;
+  CopiedListing& copy = copied_listings_[listing.relay];
+  copy.report_time = std::max(copy.report_time, report_time);
+  copy.call_ids.insert(listing.call_ids.begin(), listing.call_ids.end());
+  std::erase(searched_relays_, listing.relay);
+}
+
 void HeldCalls::update_lists(Instant now, const std::vector<RelayId>& absent_relays) {
   std::map<RelayId, Instant> previous_times = std::exchange(start_times_, {});
   for (const HeldCallList& list : ledger_.get_fleet_history().held_calls)
@@ -64,11 +87,7 @@ void HeldCalls::update_lists(Instant now, const std::vector<RelayId>& absent_rel
   }
   std::vector<RelayId> new_relays;
   for (const RelayId relay : absent_relays) {
-    const RelayState* state = registry_.find_relay(relay);
-    if (state == nullptr || std::ranges::count(searched_relays_, relay) > 0) continue;
-    // A relay that drains by itself exits. One that the policy drains keeps the calls that have no other path.
-    if (!state->report.draining || ledger_.get_policy().drains_relay(state->report.contact))
-      new_relays.push_back(relay);
+    if (std::ranges::count(searched_relays_, relay) == 0) new_relays.push_back(relay);
   }
   searched_relays_ = absent_relays;
   if (!new_relays.empty()) add_lists(new_relays);
@@ -85,22 +104,50 @@ bool HeldCalls::is_held(const CallEntry& entry) const {
          });
 }
 
+Instant HeldCalls::get_report_time(RelayId relay) const {
+  const RelayState* state = registry_.find_relay(relay);
+  const auto copy = copied_listings_.find(relay);
+  return std::max(state != nullptr ? state->report_time : kDistantPast,
+                  copy != copied_listings_.end() ? copy->second.report_time : kDistantPast);
+}
+
+std::set<CallId> HeldCalls::list_remaining_calls(RelayId relay, CallIdRange range) const {
+  const RelayState* state = registry_.find_relay(relay);
+  // A relay that drains by itself exits. One that the policy drains keeps the calls that have no other path.
+  if (state != nullptr && state->report.draining && !ledger_.get_policy().drains_relay(state->report.contact))
+    return {};
+  const Instant report_time = get_report_time(relay);
+  const Instant standby_end_time = report_time + kMaxStandbyListingDuration;
+  std::set<CallId> call_ids;
+  const auto add_calls = [&](auto first, auto end, Instant max_attachment_time) {
+    for (; first != end && *first <= range.last_id; ++first) {
+      const CallEntry* entry = ledger_.get_calls().find_by_id(*first);
+      if (entry != nullptr && entry->activity.vacancy_time == kDistantPast &&
+          entry->activity.attachment_time <= max_attachment_time &&
+          !was_listed_elsewhere(entry->activity, relay, standby_end_time))
+        call_ids.insert(*first);
+    }
+  };
+  if (const auto slices = listed_calls_.find(relay); state != nullptr && slices != listed_calls_.end()) {
+    for (const std::vector<CallId>& slice : slices->second)
+      add_calls(std::ranges::lower_bound(slice, range.first_id), slice.end(), report_time);
+  }
+  // A node that has just started takes a standby's old listing for a new attachment.
+  if (const auto copy = copied_listings_.find(relay); copy != copied_listings_.end())
+    add_calls(copy->second.call_ids.lower_bound(range.first_id), copy->second.call_ids.end(), standby_end_time);
+  return call_ids;
+}
+
 void HeldCalls::add_lists(const std::vector<RelayId>& relays) {
   FleetHistory history = ledger_.get_fleet_history();
   size_t call_count = 0;
   for (const HeldCallList& list : history.held_calls) call_count += list.call_ids.size();
   std::map<RelayId, std::set<CallId>> call_ids;
   for (const RelayId relay : relays) {
-    const Instant report_time = registry_.find_relay(relay)->report_time;
-    std::set<CallId> listed_ids;
-    for (const std::vector<CallId>& slice : listed_calls_[relay]) listed_ids.insert(slice.begin(), slice.end());
-    for (const CallId call_id : listed_ids) {
-      const CallEntry* entry = ledger_.get_calls().find_by_id(call_id);
-      if (entry == nullptr || entry->activity.vacancy_time != kDistantPast || is_held(*entry)) continue;
-      if (was_listed_elsewhere(entry->activity, relay, report_time + kMaxStandbyListingDuration) ||
-          entry->activity.attachment_time > report_time)
-        continue;
-      if (kHeldCallLimit.check_capacity(call_count++, kMaxHeldCallCount)) call_ids[relay].insert(call_id);
+    for (const CallId call_id : list_remaining_calls(relay, {0, UINT64_MAX})) {
+      if (!is_held(*ledger_.get_calls().find_by_id(call_id)) &&
+          kHeldCallLimit.check_capacity(call_count++, kMaxHeldCallCount))
+        call_ids[relay].insert(call_id);
     }
   }
   for (const auto& [relay, ids] : call_ids) history.held_calls.push_back({relay, {ids.begin(), ids.end()}});

@@ -46,8 +46,7 @@ bool Ledger::apply_parsed_batch(const ParsedBatch& batch) {
 }
 
 const CallEntry& Ledger::put_call(const CallRecord& record) {
-  const CallEntry* previous = find_by_name(record.call_name);
-  undo_log_.push_back({record.call_name, previous != nullptr ? previous->encoded_record : ByteVector()});
+  add_undo_entry(record.call_name, find_by_name(record.call_name));
   checkpoint_credit_ += undo_log_.back().previous_record.size();
   observe_release(record);
   const CallEntry& entry = store_call(record, encode_record(record));
@@ -56,7 +55,7 @@ const CallEntry& Ledger::put_call(const CallRecord& record) {
 }
 
 void Ledger::delete_call(const CallEntry& entry) {
-  undo_log_.push_back({std::string(entry.get_name()), entry.encoded_record});
+  add_undo_entry(entry.get_name(), &entry);
   builder_.add_delete_call(entry.call_id);
   apply_operation(DeleteCallOperation{entry.call_id});
 }
@@ -123,12 +122,14 @@ void Ledger::confirm_batch() {
 }
 
 void Ledger::revert_unconfirmed_changes() {
-  // A call whose deletion is reverted may have any age.
-  min_admission_time_ = kUnknownAdmissionTime;
   for (; !undo_log_.empty(); undo_log_.pop_back()) {
     UndoEntry& undo = undo_log_.back();
     if (const std::optional<CallRecord> previous = decode_record(undo.previous_record)) {
-      store_call(*previous, std::move(undo.previous_record));
+      // The common bound of the loaded calls may have risen while this one was absent.
+      const bool has_lost_bound =
+          undo.min_admission_time == kDistantPast && calls_.find_by_id(undo.previous_id) == nullptr;
+      store_call(*previous, std::move(undo.previous_record)).min_admission_time =
+          has_lost_bound ? kUnknownAdmissionTime : undo.min_admission_time;
     } else {
       erase_call(*find_by_name(undo.call_name));
     }
@@ -146,6 +147,17 @@ const CallEntry* Ledger::find_by_name(std::string_view call_name) const {
 const CallEntry* Ledger::find_by_id(CallId call_id) const {
   const CallEntry* entry = calls_.find_by_id(call_id);
   return entry != nullptr || released_calls_.get_call_count() == 0 ? entry : released_calls_.find_by_id(call_id);
+}
+
+std::optional<CallRecord> Ledger::find_replaced_record(CallId call_id) const {
+  const auto undo = std::ranges::find(undo_log_, call_id, &UndoEntry::previous_id);
+  return undo != undo_log_.end() ? decode_record(undo->previous_record) : std::nullopt;
+}
+
+void Ledger::add_undo_entry(std::string_view call_name, const CallEntry* previous) {
+  if (previous == nullptr) return undo_log_.push_back({std::string(call_name)});
+  undo_log_.push_back(
+      {std::string(call_name), previous->encoded_record, previous->call_id, previous->min_admission_time});
 }
 
 void Ledger::observe_release(const CallRecord& record) const {

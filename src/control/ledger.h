@@ -32,6 +32,9 @@ class Ledger {
   const CallTable& get_calls() const { return calls_; }
   // Those with CallRecord::is_released. No name or ID is in both tables.
   const CallTable& get_released_calls() const { return released_calls_; }
+  // These two search both tables.
+  const CallEntry* find_by_name(std::string_view call_name) const;
+  const CallEntry* find_by_id(CallId call_id) const;
   const Reservations& get_reservations() const { return reservations_; }
   // Never null, and replaced rather than modified.
   const std::shared_ptr<const RelayDirectory>& get_directory() const { return relays_.directory; }
@@ -41,6 +44,8 @@ class Ledger {
   const TrafficPolicy& get_confirmed_policy() const { return *confirmed_relays_.policy; }
   uint64_t get_policy_version() const { return relays_.policy_version; }
   uint64_t get_applied_sequence() const { return applied_sequence_; }
+  // The stored record of a call that an unconfirmed change has replaced or deleted. It searches all those changes.
+  std::optional<CallRecord> find_replaced_record(CallId call_id) const;
 
   // Requires that no change is unconfirmed. See AdmissionService::apply_batch.
   [[nodiscard]] bool apply_batch(Bytes bytes);
@@ -74,6 +79,8 @@ class Ledger {
   struct UndoEntry {
     std::string call_name;
     ByteVector previous_record;
+    CallId previous_id = 0;
+    Instant min_admission_time = kUnknownAdmissionTime;
   };
   struct RelayTables {
     std::shared_ptr<const RelayDirectory> directory = std::make_shared<RelayDirectory>();
@@ -89,9 +96,7 @@ class Ledger {
     RelayTables relays;
   };
 
-  // These two search both tables.
-  const CallEntry* find_by_name(std::string_view call_name) const;
-  const CallEntry* find_by_id(CallId call_id) const;
+  void add_undo_entry(std::string_view call_name, const CallEntry* previous);
   void observe_release(const CallRecord& record) const;
   const CallEntry& store_call(const CallRecord& record, ByteVector encoded_record);
   CallRecord erase_call(const CallEntry& entry);

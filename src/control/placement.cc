@@ -271,6 +271,18 @@ uint32_t count_spare_callers(const RegionRelay& relay, const Reservations& reser
   return std::min<uint64_t>(spare_count, spare_cost / caller_cost);
 }
 
+bool has_cpu_for_rate_change(const RegionMap& map, const Reservations& reservations, const CallRecord& current,
+                             const CallRecord& changed) {
+  const int64_t increase = int64_t{get_reserved_caller_cost(changed)} - get_reserved_caller_cost(current);
+  const int caller_count = current.placement[0].front() == current.placement[1].front() ? 2 : 1;
+  return increase <= 0 || std::ranges::all_of(current.placement, [&](const RelayList& relays) {
+           const RelayId primary = relays.front();
+           return !map.find_region_of_relay(primary) ||
+                  reservations.get_caller_cost(primary) + caller_count * increase <=
+                      map.get_relay(primary).cpu_capacity;
+         });
+}
+
 std::variant<Placement, PlacementFailure> place_call(const RegionMap& map, const Reservations& reservations,
                                                      const LinkBudget& budget,
                                                      std::array<RegionIndex, 2> caller_regions, double audio_kbit_s,

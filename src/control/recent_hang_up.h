@@ -12,6 +12,8 @@ class RecentHangUp {
   explicit RecentHangUp(ParticipantIndex participant)
       : participant_(participant), remaining_listing_count_(kListingCount) {}
 
+  bool is_recent() const { return remaining_listing_count_ > 0; }
+
   void count_listing(bool restores_call) {
     if (remaining_listing_count_ == 0) return;
     remaining_listing_count_ = restores_call ? kListingCount : remaining_listing_count_ - 1;
@@ -29,6 +31,11 @@ class RecentHangUp {
   // Whether the call has been restored, and only its other participant has come back.
   bool was_missed(Instant now) const {
     return remaining_listing_count_ > 0 && silence_time_ <= now - kMinSilenceDuration;
+  }
+
+  // silence_time_ is on one node's clock.
+  auto tie_fields() {
+    return std::tuple(field<1>(participant_), field<2>(remaining_listing_count_), field<3>(precedes_restoration_));
   }
 
  private:

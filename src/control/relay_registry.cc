@@ -57,6 +57,17 @@ double estimate_current_load(const LoadReport& report, const LoadReport& previou
   return std::max(report.cpu_load, (report.cpu_load + rise) * (is_gradual ? kSaturatedCpuLoad : 1));
 }
 
+std::set<RelayId> find_redialled_neighbours(const LoadReport& report, const RelayState& previous) {
+  std::set<RelayId> neighbours;
+  for (const LinkMeasurement& link : report.links) {
+    if (link.usable && link.is_loss_unknown &&
+        (previous.redialled_neighbours.contains(link.neighbour) ||
+         std::ranges::count(previous.report.former_neighbours, link.neighbour, &FormerNeighbour::relay) > 0))
+      neighbours.insert(link.neighbour);
+  }
+  return neighbours;
+}
+
 }  // namespace
 
 size_t RelayState::count_usable_links() const {
@@ -99,6 +110,7 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
   }
   state.report_delay = estimate_report_delay(now, report, state);
   state.current_cpu_load = restarted ? report.cpu_load : estimate_current_load(report, state.report);
+  state.redialled_neighbours = find_redialled_neighbours(report, state);
   state.report = report;
   state.report.active_calls = {};
   state.report.ended_calls = {};

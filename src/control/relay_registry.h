@@ -38,6 +38,8 @@ struct RelayState {
   Duration report_delay{};
   // report.cpu_load is smoothed over about one report interval. In a burst of callers, this makes up for that lag.
   double current_cpu_load = 0;
+  // The neighbours whose trunks have come back after a failure, and whose loss is not known yet.
+  std::set<RelayId> redialled_neighbours;
   // The relay's reservations when it reported.
   uint32_t reserved_caller_count = 0;
   // Oldest first, and never empty. There are several just after a restart, and while copies of the relay run.

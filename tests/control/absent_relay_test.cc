@@ -1,6 +1,7 @@
 // What the ledger keeps of relays and regions that are drained, refused, replaced or gone.
 #include "control/policy_change.h"
 #include "membership_fixture.h"
+#include "support/expected_failure.h"
 #include "wire/message_codec.h"
 
 namespace wovenline {
@@ -161,6 +162,59 @@ TEST_F(AbsentRelayTest, LiveCallOutlastsAnExpiryAlthoughAnElectionFollowsThePart
   wait_for_expiry();
   wait_for_expiry();
   ASSERT_FALSE(has_relay(2));
+  EXPECT_TRUE(has_call("live"));
+}
+
+// K946. The standby's listing is new to each restarted node.
+TEST_F(AbsentRelayTest, LiveCallOutlastsAnExpiryAlthoughARollingRestartFollowsThePartition) {
+  for (const char* name : {"live", "moved"})
+    mesh_.get_report(2).active_calls.push_back({execute_request(make_put(name)).record.call_id});
+  mesh_.get_report(1).active_calls = {mesh_.get_report(2).active_calls.front()};
+  run_for(10s);
+  mesh_.set_running(2, false);
+  mesh_.get_report(3).active_calls = {mesh_.get_report(2).active_calls.back()};
+  run_for(1s);
+  restart_leader_beside_peer();
+  run_for(8s);
+  mesh_.get_report(1).active_calls = {};
+  restart_leader_beside_peer();
+  run_for(12s);
+  mesh_.get_report(3).active_calls = {};
+  wait_for_expiry();
+  wait_for_expiry();
+  ASSERT_FALSE(has_relay(2));
+  EXPECT_TRUE(has_call("live"));
+  EXPECT_FALSE(has_call("moved"));
+}
+
+TEST_F(AbsentRelayTest, ObservationsOfSeveralPagesHoldEveryLiveCallAndNoneOfADrainedRelay) {
+  config_.idle_timeout = 30s;
+  for (RelayId relay = 1; relay <= 4; ++relay) mesh_.get_report(relay).capacity_callers = 100'000;
+  restart_leader();
+  run_for(3s);
+  for (const CallRecord& record : offer_calls(20'000))
+    mesh_.get_report(record.call_id / kCallSliceCount % 2 == 0 ? 2 : 4).active_calls.push_back({record.call_id});
+  ASSERT_NE(service_->list_observations(now_, 0).next_shard_index, 0);
+  run_for(10s);
+  mesh_.set_running(2, false);
+  shut_down_relays({4});
+  restart_leader_beside_peer();
+  wait_for_expiry();
+  wait_for_expiry();
+  EXPECT_EQ(service_->get_call_count(), mesh_.get_report(2).active_calls.size());
+}
+
+TEST_F(AbsentRelayTest, RestartOfAllNodesAfterAPartitionIsExpectedToEndTheHold) {
+  mesh_.get_report(2).active_calls = {{execute_request(make_put("live")).record.call_id}};
+  run_for(10s);
+  mesh_.set_running(2, false);
+  run_for(2s);
+  restart_leader();
+  wait_for_expiry();
+  wait_for_expiry();
+  report_expected_failure(!has_call("live"), "K946: no node has the last listing of a relay that is cut off");
+  mesh_.set_running(2, true);
+  run_for(10s);
   EXPECT_TRUE(has_call("live"));
 }
 

@@ -109,16 +109,47 @@ TEST_F(AdmissionTest, UnknownCallIsRevokedOnlyAfterTheLeadershipIsConfirmed) {
   EXPECT_THAT(revoked_calls_[1], Contains(1234));
 }
 
-TEST_F(AdmissionTest, RevocationThatALeaderLosesIsExpectedToTakeSeconds) {
+TEST_F(AdmissionTest, RevocationThatALeaderLosesIsRepeatedInItsNextTerm) {
   const CallId call_id = execute_request(make_put("one")).record.call_id;
   mesh_.get_report(1).active_calls = {{call_id}};
   while (mesh_.get_report(1).slice_index != (call_id + 1) % kCallSliceCount) run_for(kLoadReportInterval);
   execute_request({CallMethod::kDelete, "one"});
   service_->step_down();
   service_->become_leader(now_);
-  run_for(2s);
-  report_expected_failure(revoked_calls_[1].empty(), "K152: a deleted call stays attached after an election");
-  run_for(7s);
+  run_for(kLoadReportInterval);
+  EXPECT_THAT(revoked_calls_[1], Contains(call_id));
+}
+
+TEST_F(AdmissionTest, NewLeaderRepeatsOnlyTheLastRevocationsOfItsPredecessor) {
+  const size_t first_index = log_.size();
+  std::vector<CallRecord> records;
+  for (const char* name : {"old", "recent"}) {
+    records.push_back(execute_request(make_put(name)).record);
+    execute_request({CallMethod::kDelete, name});
+  }
+  ASSERT_EQ(log_.size(), first_index + 4);
+  service_.emplace(config_, now_, entropy_);
+  for (size_t index = 0; index < log_.size(); ++index) {
+    ASSERT_TRUE(service_->apply_batch(log_[index]));
+    service_->record_ledger_head(now_, service_->get_applied_sequence());
+    run_for(3s);
+  }
+  service_->become_leader(now_);
+  run_for(kLoadReportInterval);
+  EXPECT_THAT(revoked_calls_[records[0].placement[0].front()], testing::Not(Contains(records[0].call_id)));
+  for (const RelayList& relays : records[1].placement)
+    EXPECT_THAT(revoked_calls_[relays.front()], Contains(records[1].call_id));
+}
+
+TEST_F(AdmissionTest, DeletedCallIsExpectedToAttachWithoutALeader) {
+  const CallId call_id = execute_request(make_put("one")).record.call_id;
+  execute_request({CallMethod::kDelete, "one"});
+  service_->step_down();
+  mesh_.get_report(1).active_calls = {{call_id}};
+  run_for(1min);
+  report_expected_failure(revoked_calls_[1].empty(), "K152: no relay gets a revocation without a leader");
+  service_->become_leader(now_);
+  run_for(9s);
   EXPECT_THAT(revoked_calls_[1], Contains(call_id));
 }
 

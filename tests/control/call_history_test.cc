@@ -81,6 +81,40 @@ TEST_F(CallHistoryTest, EventOfADeletionSurvivesAReloadOfTheLedger) {
   EXPECT_EQ(take_calls_after(16s).size(), 1);
 }
 
+// K1161
+TEST_F(CallHistoryTest, RevertedDeletionLeavesTheRecordComplete) {
+  const CallRecord record = start_call();
+  submit_request({CallMethod::kDelete, record.call_name});
+  service_->step_down();
+  service_->become_leader(now_);
+  delete_call(record);
+  EXPECT_TRUE(take_calls_after(15s).at(0).is_complete);
+}
+
+// K1162
+TEST_F(CallHistoryTest, StatusChangeIsTakenWhileItsCallsDeletionIsUnconfirmed) {
+  const CallRecord record = start_call();
+  service_->take_ended_calls(now_, true);
+  mesh_.get_report(1).status_changes = {{record.call_id, 0, StatusReason::kSendLoss}};
+  run_for(kLoadReportInterval);
+  service_->request_heartbeat();
+  store_batches();
+  submit_request({CallMethod::kDelete, record.call_name});
+  EXPECT_EQ(service_->take_ended_calls(now_, true).status_changes.size(), 1);
+}
+
+TEST_F(CallHistoryTest, SessionsOutlastACheckWhileTheirCallsDeletionIsUnconfirmed) {
+  config_.idle_timeout = 1h;
+  const CallRecord record = start_call();
+  for (const ParticipantIndex index : {0, 1}) report_session(1, {record.call_id, index});
+  run_for(6min);
+  service_->request_heartbeat();
+  store_batches();
+  submit_request({CallMethod::kDelete, record.call_name});
+  EXPECT_TRUE(service_->take_ended_calls(now_).calls.empty());
+  EXPECT_EQ(take_calls_after(16s).at(0).sessions.size(), 2);
+}
+
 TEST_F(CallHistoryTest, RepeatedSessionCountsOnce) {
   const CallRecord record = start_call();
   for (const uint64_t record_id : {8, 7, 8, 7}) report_session(1, {.call_id = record.call_id, .record_id = record_id});

@@ -179,6 +179,33 @@ TEST_F(PlacementTest, BurstFillsExactlyTheCpuCapacityBeforeAnyCallerAttaches) {
   EXPECT_EQ(offer_calls(300).size(), 49);
 }
 
+// K1165
+TEST_F(PlacementTest, RateChangeGetsOnlyTheCpuThatAnAdmissionWould) {
+  add_two_regions(1);
+  start_leader();
+  const auto change_video = [&](const CallRecord& record, uint32_t kbit_s) {
+    return execute_request({.method = CallMethod::kPatch,
+                            .call_name = record.call_name,
+                            .rate_changes = {{.participant_id = "p1", .video_kbit_s = {{kbit_s, 0, 0}}}}});
+  };
+  for (const auto& [peer_region, callers_per_relay] : {std::pair("b", 1), {"a", 2}}) {
+    const std::vector<CallRecord> records = offer_calls(2, "a", peer_region);
+    const uint64_t cost = get_reserved_caller_cost(records.at(1));
+    const uint64_t high_cost = get_reserved_caller_cost(change_video(records[0], 5000).record);
+    mesh_.get_report(1).cpu_capacity = 2 * callers_per_relay * high_cost - 1;
+    run_for(1s);
+    EXPECT_EQ(change_video(records[1], 5000).error.code, "relay_capacity");
+    EXPECT_EQ(service_->get_ledger().get_reservations().get_caller_cost(1), callers_per_relay * (cost + high_cost));
+    EXPECT_EQ(change_video(records[1], 4000).outcome, CallOutcome::kOk);
+    mesh_.get_report(1).cpu_capacity = 1;
+    run_for(1s);
+    EXPECT_EQ(change_video(records[1], 3000).outcome, CallOutcome::kOk);
+    for (const CallRecord& record : records) execute_request({CallMethod::kDelete, record.call_name});
+    mesh_.get_report(1).cpu_capacity.reset();
+    run_for(1s);
+  }
+}
+
 TEST_F(PlacementTest, RelaysThatAreDownOrCutOffFillTheUnusedSpares) {
   add_two_regions();
   mesh_.add_region("cut", 1);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/expected_failure.h"
+
 namespace wovenline {
 namespace {
 
@@ -17,6 +19,13 @@ std::vector<int> list_restart_times_s(const std::function<bool(int time_s)>& rea
 
 TEST(StaleConnectionMonitorTest, MemberThatReachesAQuorumRestartsWithBackoff) {
   EXPECT_THAT(list_restart_times_s([](int) { return true; }), testing::ElementsAre(7, 22, 51));
+}
+
+// A leader's crash stops admission for under 2 s. Only a restart ends the half-open connections of etcd 3.5.
+TEST(StaleConnectionMonitorTest, HalfOpenConnectionsAreExpectedToOutlastAFailover) {
+  const int time_s = list_restart_times_s([](int) { return true; }).at(0);
+  ASSERT_LE(time_s, 7);
+  report_expected_failure(time_s > 2, "K263: a member keeps half-open connections for 7 s without a leader");
 }
 
 TEST(StaleConnectionMonitorTest, TimeInAPartitionDoesNotCount) {

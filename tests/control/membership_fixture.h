@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admission_fixture.h"
+#include "wire/message_codec.h"
 #include "wire/relay_assignment.h"
 
 namespace wovenline {
@@ -38,6 +39,18 @@ class MembershipFixture : public AdmissionFixture {
     for (size_t index = first_batch_index; index < log_.size(); ++index)
       ASSERT_TRUE(service_->apply_batch(log_[index]));
     service_->become_leader(now_);
+  }
+
+  // The present service stands for another node, which keeps running.
+  void restart_leader_beside_peer() {
+    std::vector<CallObservations> pages;
+    do {
+      const CallObservations page =
+          service_->list_observations(now_, pages.empty() ? 0 : pages.back().next_shard_index);
+      pages.push_back(decode_message<CallObservations>(encode_message(page)).value());
+    } while (pages.back().next_shard_index != 0);
+    restart_leader();
+    for (const CallObservations& page : pages) service_->add_observations(now_, page);
   }
 
   // The new leader then has only what checkpoints have written.

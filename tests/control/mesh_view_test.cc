@@ -297,6 +297,27 @@ TEST_F(MeshViewTest, LossOfALinkWhoseTrunksHaveTooFewSamplesIsUnknown) {
   EXPECT_EQ(links[1]["is_loss_known"], true);
 }
 
+// K756
+TEST_F(MeshViewTest, LinkThatWasDownIsAProblemUntilItsLossIsKnown) {
+  const auto list_problems = [&](bool is_usable, bool is_loss_unknown) {
+    mesh_.modify_trunks("a", "b", [&](LinkMeasurement& link) {
+      link.usable = is_usable;
+      link.is_loss_unknown = is_loss_unknown;
+    });
+    for (const RelayId relay : {1, 2})
+      mesh_.get_report(relay).former_neighbours =
+          is_usable ? std::vector<FormerNeighbour>() : std::vector<FormerNeighbour>{{3}, {4}};
+    run_for(2s);
+    json view = describe_view();
+    view["control_nodes"] = {{{"name", "one"}, {"state", "serving"}, {"problem", nullptr}, {"is_leader", true}}};
+    return list_mesh_problems(view);
+  };
+  EXPECT_THAT(list_problems(true, true), testing::IsEmpty());
+  list_problems(false, false);
+  EXPECT_THAT(list_problems(true, true), testing::ElementsAre(HasSubstr("from a to b has just been down")));
+  EXPECT_THAT(list_problems(true, false), testing::IsEmpty());
+}
+
 TEST(MeshViewQueueTest, WaitingRequestsShareOneViewAndTheExcessIsRefusedAtOnce) {
   std::promise<void> release;
   std::promise<void> completion;

@@ -142,23 +142,43 @@ TEST_F(RelayMembershipTest, HangUpBeforeAnElectionEndsARestoredCallUnlessItWasOp
   }
 }
 
-TEST_F(RelayMembershipTest, HangUpBeforeAnElectionIsExpectedToBeHiddenByARestoration) {
-  mesh_.set_running(2, false);
-  run_for(config_.get_relay_expiry_timeout() + 3s);
-  const CallRecord record = execute_request(make_put("one")).record;
-  LoadReport& report = mesh_.get_report(1);
-  report.ended_calls = {{record.call_id, 1}};
-  run_for(1s);
+class HangUpBeforeARestartTest : public RelayMembershipTest {
+ protected:
+  void SetUp() override {
+    RelayMembershipTest::SetUp();
+    mesh_.set_running(2, false);
+    run_for(config_.get_relay_expiry_timeout() + 3s);
+    call_id_ = execute_request(make_put("one")).record.call_id;
+    mesh_.get_report(1).ended_calls = {{call_id_, 1}};
+    run_for(1s);
+  }
+
+  void resume_other_caller() {
+    run_for(40s);
+    ASSERT_FALSE(has_call("one"));
+    LoadReport& report = mesh_.get_report(1);
+    report.active_calls = {{call_id_}};
+    run_for(8s);
+    ASSERT_TRUE(has_call("one"));
+    report.status_changes = {{call_id_, 0, StatusReason::kNoRelay}};
+    run_for(kLoadReportInterval);
+    report.status_changes = {};
+    run_for(14s);
+  }
+
+  CallId call_id_ = 0;
+};
+
+TEST_F(HangUpBeforeARestartTest, EndsARestoredCall) {
+  restart_leader_beside_peer();
+  resume_other_caller();
+  EXPECT_FALSE(has_call("one"));
+}
+
+TEST_F(HangUpBeforeARestartTest, IsExpectedToBeHiddenIfAllNodesRestart) {
   restart_leader();
-  run_for(40s);
-  ASSERT_FALSE(has_call("one"));
-  report.active_calls = {{record.call_id}};
-  run_for(8s);
-  report.status_changes = {{record.call_id, 0, StatusReason::kNoRelay}};
-  run_for(kLoadReportInterval);
-  report.status_changes = {};
-  run_for(14s);
-  report_expected_failure(has_call("one"), "K731: a call stays restored if an earlier leader saw its hang-up");
+  resume_other_caller();
+  report_expected_failure(has_call("one"), "K731: a call stays restored if no running node saw its hang-up");
 }
 
 TEST_F(RelayMembershipTest, ReleasedCallThatTheBackendDeletesIsNotRestored) {

@@ -109,13 +109,21 @@ TEST_F(TurnCallerMonitorTest, OpeningAfterARestartEndsTheDegradationOfALostSessi
   }
 }
 
-TEST_F(TurnCallerMonitorTest, OpeningAfterARestartIsExpectedToKeepTheDegradationAtACrashedRelay) {
+TEST_F(TurnCallerMonitorTest, OpeningAfterARestartEndsADegradationThatAnotherNodeKnows) {
+  mesh_.set_running(1, false);
+  ASSERT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));
+  restart_leader_beside_peer();
+  mesh_.get_report(2).active_calls = {{.call_id = call_id_, .participant = 1, .is_opening = true}};
+  EXPECT_THAT(collect_reasons(kCallSliceCount * kLoadReportInterval), ElementsAre(StatusReason::kNone));
+}
+
+TEST_F(TurnCallerMonitorTest, OpeningAfterARestartOfAllNodesIsExpectedToKeepTheDegradationAtACrashedRelay) {
   mesh_.set_running(1, false);
   ASSERT_THAT(collect_reasons(20s), ElementsAre(StatusReason::kNoRelay));
   restart_leader();
   mesh_.get_report(2).active_calls = {{.call_id = call_id_, .participant = 1, .is_opening = true}};
   report_expected_failure(collect_reasons(kCallSliceCount * kLoadReportInterval).empty(),
-                          "K709: a restarted node keeps a status that no session tells of");
+                          "K709: restarted nodes keep a status that no session tells of");
 }
 
 // K980. After failed reports, a relay sends its status changes ahead of the slices of the same time.

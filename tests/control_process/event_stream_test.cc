@@ -62,6 +62,36 @@ TEST_F(EventStreamTest, CrashOfTheLeaderLosesNoRecordAndThatOfAllNodesIsAGap) {
   EXPECT_TRUE(has_gap_);
 }
 
+// K709. No node that has seen the degradation runs at the opening.
+TEST_F(EventStreamTest, OpeningAfterARollingRestartEndsAnEarlierDegradation) {
+  create_cluster();
+  const json call = json::parse(cluster_->send_until_decided("PUT", "/v1/calls/first", make_call_body()).body);
+  const CallId call_id = decode_ticket(call["participants"][0]["ticket"].get<std::string>()).call_id;
+  const auto wait_for_status = [&](bool is_degraded) {
+    cluster_->wait_until("a status event", [&] {
+      const json page = json::parse(cluster_->send_until_decided("GET", "/v1/events" + query_).body);
+      query_ = "?cursor=" + page["next_cursor"].get<std::string>();
+      return std::ranges::any_of(page.at("events"),
+                                 [&](const json& event) { return event["degraded"] == is_degraded; });
+    });
+  };
+  take_first_cursor(0);
+  cluster_->modify_mesh([&](SyntheticMesh& mesh) {
+    mesh.get_report(1).status_changes = {{call_id, 0, StatusReason::kSendLoss}};
+  });
+  wait_for_status(true);
+  cluster_->modify_mesh([](SyntheticMesh& mesh) { mesh.get_report(1).status_changes.clear(); });
+  for (size_t node = 0; node < 3; ++node) {
+    cluster_->kill_node(node);
+    cluster_->start_node(node);
+    cluster_->wait_until_ready();
+  }
+  take_first_cursor(0);
+  cluster_->modify_mesh(
+      [&](SyntheticMesh& mesh) { mesh.get_report(2).active_calls = {{.call_id = call_id, .is_opening = true}}; });
+  wait_for_status(false);
+}
+
 // A paused node answers nothing, as a host without power does.
 TEST_F(EventStreamTest, NodeThatDoesNotAnswerOccupiesNoWorker) {
   constexpr size_t kReaderCount = 24;

@@ -71,6 +71,7 @@ TEST_F(RestoreTest, MinorityAcknowledgesNoChange) {
     EXPECT_THAT(cluster_->send_request(0, method, "/v1/calls/first", body).response.value().body,
                 HasSubstr("no_majority"))
         << method;
+  EXPECT_THAT(cluster_->fetch_status(0)["problem"].dump(), HasSubstr("refused, because only 1 of the 3 nodes"));
   expect_all_calls_present();
 }
 

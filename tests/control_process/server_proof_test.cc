@@ -5,6 +5,7 @@
 
 #include "control_process/supervision_fixture.h"
 #include "runtime/http/http_server.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -43,6 +44,13 @@ class ServerProofTest : public SupervisionTest {
   }
 
   bool is_api_token_sent() { return is_token_sent("status", "api_token_file = 'api.token'"); }
+  // As `curl` does, this checks no proof.
+  bool is_token_of_plain_client_sent() {
+    token_count_ = 0;
+    const HttpHeaders headers{{"Authorization", std::string("Bearer ") + ControlCluster::kApiToken}};
+    EXPECT_TRUE(client_.fetch_response(cluster_->get_url(2), {"GET", "/v1/status", headers}, 60s).response);
+    return token_count_ > 0;
+  }
   bool is_relay_token_sent() {
     return is_token_sent("relay", fmt::format("id = 99\nname = 'a-99'\nregion = 'a'\nkey_file = 'mesh.keys'\n"
                                               "listen = ['{}:{}']\nworkers = 1",
@@ -61,6 +69,12 @@ TEST_F(ServerProofTest, ListenerThatForwardsTheChallengeGetsNoToken) {
   start_listener();
   EXPECT_FALSE(is_api_token_sent());
   EXPECT_FALSE(is_relay_token_sent());
+}
+
+TEST_F(ServerProofTest, ListenerIsExpectedToGetTheTokenOfAClientThatChecksNoProof) {
+  create_cluster();
+  start_listener();
+  report_expected_failure(is_token_of_plain_client_sent(), "K30: without TLS, a stopped node's port can get the token");
 }
 
 TEST_F(ServerProofTest, DashboardCredentialOnlyReadsAndOnlyFromOneProcess) {

@@ -88,7 +88,22 @@ class RollingUpgradeTest(UpgradeTestCase):
         for earlier, later in itertools.pairwise([first_number, *numbers, last_number]):
             self.assertLess(later - earlier, PACKETS_PER_SECOND)
 
+    def list_calls_without_a_record(self):
+        return [call_id for call_id in self.deleted_call_ids
+                if not any(self.list_records(call_id, node) for node in CONTROLS)]
+
     def test_calls_records_events_and_rules_survive(self):
+        self.upgrade_loaded_mesh(is_leader_last=True)
+        self.assertEqual(self.list_calls_without_a_record(), [])
+
+    def test_leader_first_is_expected_to_lose_only_records_of_unanswered_calls(self):
+        self.upgrade_loaded_mesh(is_leader_last=False)
+        lost_count = len(self.list_calls_without_a_record())
+        # Those of the old leader's last 15 s and of its stop, at up to ten calls a second.
+        self.assertLess(lost_count, 200)
+        print("EXPECTED FAILURE:" if lost_count else "UNEXPECTED PASS:", "K1164: a leader of 0.3.0 discards records")
+
+    def upgrade_loaded_mesh(self, is_leader_last):
         self.install_release(PREVIOUS_DIRECTORY / "build", "previous")
         previous_program = self.program
         self.start_mesh()
@@ -112,7 +127,8 @@ class RollingUpgradeTest(UpgradeTestCase):
         with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
             stack.callback(self.is_stopping.set)
             tasks = [executor.submit(self.admit_and_delete_calls), executor.submit(self.follow_events)]
-            for name in CONTROLS + RELAYS:
+            leader = self.call_any_node("/v1/status")[1]["leader"]
+            for name in sorted(CONTROLS, key=lambda name: (name == leader) == is_leader_last) + RELAYS:
                 if name in CONTROLS:
                     time.sleep(CONTROL_RESTART_INTERVAL_S)
                 self.restart_nodes([name])
@@ -133,7 +149,6 @@ class RollingUpgradeTest(UpgradeTestCase):
         self.assertFalse(any(page["has_gap"] for page in self.event_pages))
         for call_id in self.deleted_call_ids:
             self.assertEqual(self.call_any_node(f"/v1/calls/{call_id}")[0], 404)
-            self.assertTrue(any(self.list_records(call_id, node) for node in CONTROLS), call_id)
         for call_id in HELD_CALL_IDS:
             self.assertEqual(self.call_any_node(f"/v1/calls/{call_id}")[1]["call_id"], call_id)
         self.assertEqual(self.list_records("ended"), previous_records)

@@ -4,7 +4,6 @@
 
 #include <fstream>
 
-#include "common/limit_counter.h"
 #include "net/clocks.h"
 #include "runtime/control/call_json.h"
 #include "runtime/control/call_record_json.h"
@@ -24,8 +23,6 @@ constexpr Duration kSessionLoadTimeout = 3s;
 constexpr Duration kSessionSaveRetryInterval = 1min;
 // After a crash, the calls that had no session within this time have incomplete records on this node.
 constexpr Duration kCheckpointInterval = 5s;
-// About 130,000 records: 16 s at 8,000 a second, and 20 minutes at 100.
-constexpr size_t kMaxQueuedBytes = 256 << 20;
 // After a failed write, up to this many records are written again.
 constexpr size_t kRecordsPerFlush = 32;
 constexpr size_t kFileCount = 8;
@@ -34,8 +31,6 @@ constexpr std::string_view kLiveSessionFileName = "live-sessions";
 constexpr size_t kMaxWaitingSearchCount = 4;
 constexpr Duration kDiskStallTimeout = 20s;
 constexpr Duration kStallCheckInterval = 1s;
-
-const LimitCounter kQueueLimit("unwritten_call_records", "call records were lost");
 
 // A crash or a full disk can cut the last line short, and the next record must not continue it.
 void terminate_last_line(const fs::path& path) {
@@ -145,7 +140,7 @@ std::optional<CallRecordLog::TakenCalls> CallRecordLog::take_ended_calls() {
 void CallRecordLog::write_taken_calls(const TakenCalls& taken) {
   const std::string event_error = write_events(queue_records(taken.ended, *taken.relays), taken.ended.progress);
   try {
-    if (!queued_records_.empty()) write_queued_records();
+    if (!queued_records_.get_records().empty()) write_queued_records();
     written_sequence_ = taken.ended.checkpoint.complete_sequence;
     set_write_error(event_error);
   } catch (const std::exception& error) {
@@ -200,8 +195,7 @@ std::string CallRecordLog::queue_records(const EndedCalls& ended, const RelayDir
     if (!needs_line && event_config_.max_bytes == 0) continue;
     std::string record = format_call_record(call, relays, now, wall_time);
     events.append(R"({"type":"call_ended","record":)").append(record).append("},");
-    if (needs_line && kQueueLimit.check_capacity(queued_bytes_, kMaxQueuedBytes))
-      queued_bytes_ += queued_records_.emplace_back(std::move(record)).size();
+    if (needs_line) queued_records_.add_record(std::move(record));
   }
   return events;
 }
@@ -240,11 +234,11 @@ void CallRecordLog::write_queued_records() {
   spdlog::sinks::rotating_file_sink_st file(path, config_.max_bytes / kFileCount, kFileCount - 1);
   file.set_pattern("%v");
   require_free_space(config_.directory);
-  while (!queued_records_.empty()) {
-    size_t count = std::min(queued_records_.size(), kRecordsPerFlush);
-    for (size_t index = 0; index < count; ++index) file.log({"", spdlog::level::info, queued_records_[index]});
+  for (const auto& records = queued_records_.get_records(); !records.empty();) {
+    const size_t count = std::min(records.size(), kRecordsPerFlush);
+    for (size_t index = 0; index < count; ++index) file.log({"", spdlog::level::info, records[index]});
     file.flush();
-    for (; count > 0; --count, queued_records_.pop_front()) queued_bytes_ -= queued_records_.front().size();
+    queued_records_.remove_oldest_records(count);
   }
 }
 

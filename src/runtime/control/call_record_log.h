@@ -10,6 +10,7 @@
 #include "runtime/control/ledger_replicator.h"
 #include "runtime/control/live_session_file.h"
 #include "runtime/control/supervisor/periodic_thread.h"
+#include "runtime/control/unwritten_records.h"
 #include "runtime/control/worker_pool.h"
 #include "runtime/http/http_server.h"
 
@@ -87,8 +88,7 @@ class CallRecordLog {
   uint64_t written_sequence_ = 0;
   // When a checkpoint is due even without a new session.
   Instant checkpoint_time_ = kDistantPast;
-  std::deque<std::string> queued_records_;
-  size_t queued_bytes_ = 0;
+  UnwrittenRecords queued_records_;
   mutable std::mutex error_mutex_;
   std::string write_error_;
   // When write_ended_calls last began.

@@ -6,10 +6,12 @@
 #include "common/scope_exit.h"
 #include "runtime/control/call_json.h"
 #include "runtime/control/call_record_log.h"
+#include "runtime/control/change_deadline.h"
 #include "runtime/control/event_api.h"
 #include "runtime/control/leader_api.h"
 #include "runtime/control/mesh_view_queue.h"
 #include "runtime/control/node_status.h"
+#include "runtime/control/observation_exchange.h"
 #include "runtime/control/region_json.h"
 #include "runtime/control/request_forwarder.h"
 #include "runtime/dashboard/dashboard_credentials.h"
@@ -33,8 +35,6 @@ constexpr size_t kMaxApiBodySize = 16 << 10;
 constexpr size_t kSupervisorThreadCount = 3;
 // Scrapers and health checks need few, and the API needs the file descriptors.
 constexpr size_t kMaxAdminConnections = 64;
-// The client of an older change may have given up and made later ones, which it would undo.
-constexpr Duration kMaxChangeQueueDuration = 3s;
 // A client that has closed its connection has given up, or has only ended its input. It is a few ticks of the kernel.
 constexpr Duration kMaxClosedQueueDuration = 20ms;
 constexpr Duration kReloadCheckInterval = 10ms;
@@ -194,9 +194,9 @@ class ControlNode {
     if (!is_local && target.route == ApiRoute::kUnknown) return respond(make_unknown_path_response());
     if (auto error = check_method(request, is_local ? "GET" : target.allowed_methods))
       return respond(std::move(*error));
-    if (request.method != "GET" &&
-        request.queue_duration > (request.has_client_closed ? kMaxClosedQueueDuration : kMaxChangeQueueDuration))
-      return respond(make_error_response(503, "timeout", "this node was stalled, and has not executed the request"));
+    if (request.method != "GET" && request.has_client_closed &&
+        read_monotonic_clock() - request.receive_time > kMaxClosedQueueDuration)
+      return respond(make_expired_change_response());
     if (!is_local) return forwarder_.route_request(std::move(request), std::move(respond));
     if (path == kCallRecordsPath) return call_records_.search_records(request, respond);
     if (path == kEventsPath) return event_api_.serve_reader(request, respond);
@@ -257,6 +257,7 @@ class ControlNode {
     const std::string_view path = request.get_path();
     if (path == kForwardPath) return forwarder_.receive_forwarded_requests(request, respond);
     if (path == kEventQueryPath) return event_api_.serve_peer(request, respond);
+    if (path == kObservationsPath) return respond(observation_exchange_.serve_page(request));
     if (path == kSourceAddressPath) return respond({200, "text/plain", request.source_ip.to_string()});
     if (path == kExchangePath) {
       return respond(make_json_response(
@@ -295,6 +296,7 @@ class ControlNode {
   CallRecordLog::Subscription call_record_subscription_{call_records_, replicator_};
   LeaderApi leader_api_;
   PeerExchange peer_exchange_;
+  ObservationExchange observation_exchange_{config_, replicator_};
   NodeStatusPages status_pages_;
   MeshViewQueue detailed_views_{read_workers_, [this] { return status_pages_.describe_mesh_view(true); }};
   MeshViewQueue summary_views_{read_workers_, [this] { return status_pages_.describe_mesh_view(false); }};

@@ -6,6 +6,7 @@
 
 #include "common/input_error.h"
 #include "runtime/control/call_json.h"
+#include "runtime/control/change_deadline.h"
 #include "runtime/control/mesh_json.h"
 #include "runtime/control/policy_json.h"
 #include "runtime/support/logging.h"
@@ -52,10 +53,11 @@ ApiTarget match_api_path(std::string_view path) {
 void LeaderApi::execute_request(const HttpRequest& request, const HttpResponder& respond) try {
   if (request.get_path() == kRelayAssignmentPath) return assign_relay_id(request.body, respond);
   const ApiTarget target = match_api_path(request.get_path());
+  const Instant deadline = get_change_deadline(request);
   switch (target.route) {
     case ApiRoute::kCall:
       return submit_call_request(parse_method(request.method), decode_call_name(target.identifier), request.body,
-                                 respond);
+                                 deadline, respond);
     case ApiRoute::kCallList:
       return list_calls(request, respond);
     case ApiRoute::kCallDiagnostics:
@@ -63,9 +65,9 @@ void LeaderApi::execute_request(const HttpRequest& request, const HttpResponder&
     case ApiRoute::kCallQuality:
       return describe_call_quality(decode_call_name(target.identifier), respond);
     case ApiRoute::kRelay:
-      return remove_relay(target.identifier, respond);
+      return remove_relay(target.identifier, deadline, respond);
     case ApiRoute::kPolicy:
-      return request.method == "PATCH" ? change_policy(request.body, respond) : describe_policy(respond);
+      return request.method == "PATCH" ? change_policy(request.body, deadline, respond) : describe_policy(respond);
     case ApiRoute::kUnknown:
       return respond(make_error_response(404, "unknown_path", "the leader does not know this path"));
   }
@@ -76,12 +78,13 @@ void LeaderApi::execute_request(const HttpRequest& request, const HttpResponder&
   respond(make_error_response(500, "internal_error", "see the leader's log"));
 }
 
-void LeaderApi::submit_call_request(CallMethod method, std::string call_name, const std::string& body,
+void LeaderApi::submit_call_request(CallMethod method, std::string call_name, const std::string& body, Instant deadline,
                                     const HttpResponder& respond) {
   CallRequest request{.method = method, .call_name = std::move(call_name)};
   if (method == CallMethod::kPut || method == CallMethod::kPatch) parse_request_body(body, request);
-  replicator_.post_action([request = std::move(request), callback = make_reply_callback(respond)](
+  replicator_.post_action([request = std::move(request), deadline, callback = make_reply_callback(respond)](
                               AdmissionService& service, Instant now) mutable {
+    if (now > deadline) return callback(make_expired_change_reply());
     service.submit_request(now, read_wall_clock(), request, std::move(callback));
   });
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the analyzer loses a std::function that a lambda owns.
@@ -155,13 +158,15 @@ void LeaderApi::assign_relay_id(const std::string& body, const HttpResponder& re
   });
 }
 
-void LeaderApi::remove_relay(std::string_view relay_text, const HttpResponder& respond) {
+void LeaderApi::remove_relay(std::string_view relay_text, Instant deadline, const HttpResponder& respond) {
   uint32_t relay = 0;
   if (!absl::SimpleAtoi(std::string(relay_text), &relay) || relay == kNoRelay || relay > UINT16_MAX) {
     throw InputError("relay_id must be an integer from 1 to 65535");
   }
-  replicator_.modify_service(
-      [&](AdmissionService& service, Instant now) { service.remove_relay(now, relay, make_reply_callback(respond)); });
+  replicator_.modify_service([&](AdmissionService& service, Instant now) {
+    if (now > deadline) return respond(make_expired_change_response());
+    service.remove_relay(now, relay, make_reply_callback(respond));
+  });
 }
 
 void LeaderApi::describe_policy(const HttpResponder& respond) {
@@ -172,9 +177,10 @@ void LeaderApi::describe_policy(const HttpResponder& respond) {
   });
 }
 
-void LeaderApi::change_policy(const std::string& body, const HttpResponder& respond) {
+void LeaderApi::change_policy(const std::string& body, Instant deadline, const HttpResponder& respond) {
   const std::vector<PolicyChange> changes = parse_policy_changes(body);
-  replicator_.modify_service([&](AdmissionService& service, Instant) {
+  replicator_.modify_service([&](AdmissionService& service, Instant now) {
+    if (now > deadline) return respond(make_expired_change_response());
     service.change_policy(changes, [this, respond](const std::variant<TrafficPolicy, CallReply>& result) {
       if (const CallReply* denial = std::get_if<CallReply>(&result)) return make_reply_callback(respond)(*denial);
       workers_.post_task([respond, policy = std::get<TrafficPolicy>(result)] {

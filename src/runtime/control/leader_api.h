@@ -25,15 +25,15 @@ class LeaderApi {
   // Builds the response on a worker.
   using ResponseBuilder = std::function<HttpResponse()>;
 
-  void submit_call_request(CallMethod method, std::string call_name, const std::string& body,
+  void submit_call_request(CallMethod method, std::string call_name, const std::string& body, Instant deadline,
                            const HttpResponder& respond);
   void describe_policy(const HttpResponder& respond);
-  void change_policy(const std::string& body, const HttpResponder& respond);
+  void change_policy(const std::string& body, Instant deadline, const HttpResponder& respond);
   void list_calls(const HttpRequest& request, const HttpResponder& respond);
   void describe_diagnostics(const std::string& call_name, const HttpResponder& respond);
   void describe_call_quality(const std::string& call_name, const HttpResponder& respond);
   void assign_relay_id(const std::string& body, const HttpResponder& respond);
-  void remove_relay(std::string_view relay_text, const HttpResponder& respond);
+  void remove_relay(std::string_view relay_text, Instant deadline, const HttpResponder& respond);
 
   // Answers with what read returns, once the state that it saw has proved current. A read with a unit_count of
   // ReadBudget is bounded by it, and built on read_workers, so that no ticket waits for it.

@@ -89,12 +89,15 @@ json describe_route(const MeshSnapshot& snapshot, const RouteUsage& usage) {
 
 json describe_region_links(const MeshSnapshot& snapshot, ViewValidity validity) {
   std::map<std::pair<std::string_view, std::string_view>, TrunkTotals> links;
+  std::set<std::pair<std::string_view, std::string_view>> redialled_pairs;
   for (const auto& [id, relay] : snapshot.relays) {
     if (!is_current(relay)) continue;
     for (const LinkMeasurement& trunk : relay.report.links) {
       const auto neighbour = snapshot.relays.find(trunk.neighbour);
       if (neighbour == snapshot.relays.end() || neighbour->second.contact.region == relay.contact.region) continue;
       links[{relay.contact.region, neighbour->second.contact.region}].add_trunk(trunk);
+      if (relay.redialled_neighbours.contains(trunk.neighbour))
+        redialled_pairs.emplace(relay.contact.region, neighbour->second.contact.region);
     }
   }
   // A relay stops reporting a trunk that stays down, but a cut link must remain visible.
@@ -123,6 +126,7 @@ json describe_region_links(const MeshSnapshot& snapshot, ViewValidity validity) 
     json& link = result.emplace_back(describe_measurement(regions.first, regions.second, totals.get_measurement()));
     link["routing_loss_percent"] = 100 * totals.get_measurement().loss_fraction;
     link["was_usable"] = link.at("usable") || linked_pairs.contains(regions);
+    link["is_redialled"] = totals.get_measurement().is_loss_unknown && redialled_pairs.contains(regions);
   }
   return result;
 }
@@ -245,6 +249,7 @@ MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
     if (state.is_silent(now) && !snapshot.relays.contains(id)) continue;
     MeshSnapshot::Relay& relay = snapshot.relays[id];
     relay = {.contact = state.report.contact, .report_age = now - state.report_time, .report = state.report};
+    relay.redialled_neighbours = state.redialled_neighbours;
     relay.capacity = service.estimate_capacity(id);
     relay.is_duplicated = !state.is_silent(now) && state.is_duplicated();
     const bool is_draining = state.report.draining || service.get_ledger().get_policy().drains_relay(relay.contact);

@@ -17,6 +17,7 @@ struct MeshSnapshot {
     // nullopt if this node has never heard from the relay.
     std::optional<Duration> report_age;
     LoadReport report;
+    std::set<RelayId> redialled_neighbours;
     bool is_duplicated = false;
     // See RelayRegistry::is_refused.
     bool is_refused = false;

@@ -1,5 +1,7 @@
 #include "runtime/control/node_status.h"
 
+#include <fmt/format.h>
+
 #include "runtime/control/call_json.h"
 #include "runtime/control/mesh_json.h"
 #include "runtime/operator/mesh_problems.h"
@@ -85,6 +87,11 @@ std::string NodeStatusPages::describe_problem(const MemberStatus& member) const 
   if (std::string problem = peers_.describe_source_address_problem(); !problem.empty()) return problem;
   if (!member.problem.empty() || member.state != MemberState::kServing) return member.problem;
   if (const auto error = find_service_error(member)) return error->message;
+  if (const auto config = config_.get_config();
+      replicator_.is_leader() && !config->is_quorum_a_majority(member.voter_count)) {
+    return fmt::format("admissions and other changes are refused, because only {} of the {} nodes have joined",
+                       member.voter_count, config->nodes.size());
+  }
   if (const std::string name = peers_.find_unreachable_etcd_peer(); !name.empty())
     return "this node cannot reach the etcd_peer_url of " + name + ", which runs";
   const std::string peer_name = peers_.find_partitioned_peer();

@@ -25,24 +25,28 @@ HttpClientConfig make_report_client_config(const LiveConfig& config) {
   return client_config;
 }
 
-// etcd also accepts a source address through the DNS names of a certificate, which a node does not resolve.
-bool is_certified_by_ip(const ControlConfig& config) {
-  const auto url = HttpUrl::parse_text(config.get_own_node().etcd_peer_url);
-  return config.tls && url && IpAddress::parse_text(url->host);
-}
-
 // result is that of a request for kSourceAddressPath.
-std::optional<IpAddress> find_uncertified_source_ip(const TlsFiles& tls, const HttpResult& result) {
+std::optional<IpAddress> find_uncertified_source_ip(const ControlConfig& config, const HttpResult& result) {
+  const std::filesystem::path& file = config.tls->certificate_file;
   const auto ip = result.has_status(200) ? IpAddress::parse_text(result.response->body) : std::nullopt;
   try {
-    return ip && !is_certificate_for_host(tls.certificate_file, ip->to_string()) ? ip : std::nullopt;
+    check_certificate(file, HttpUrl::parse_text(config.get_own_node().etcd_peer_url).value().host);
+    return ip && !is_certificate_for_host(file, ip->to_string()) ? ip : std::nullopt;
   } catch (const std::exception&) {
-    // certificate_file may be unreadable while it is replaced.
+    // certificate_file may be unreadable while it is replaced. If it has expired, that explains the refusal.
     return std::nullopt;
   }
 }
 
 }  // namespace
+
+// etcd also accepts a source address through the DNS names of a certificate, which a node does not resolve. It refuses
+// one just after the handshake, and a member that is stopped or paused completes at most one connection's handshake.
+bool may_lack_source_address(const ControlConfig& config, const HttpResult& probe, bool was_previous_probe_unanswered) {
+  const auto url = HttpUrl::parse_text(config.get_own_node().etcd_peer_url);
+  if (probe.response || !config.tls || !url) return false;
+  return IpAddress::parse_text(url->host) || (probe.may_have_been_sent && was_previous_probe_unanswered);
+}
 
 PeerExchange::PeerExchange(const LiveConfig& config)
     : config_(config),
@@ -114,28 +118,29 @@ void PeerExchange::probe_etcd_peer(const ControlNodeAddress& node) {
   if (read_monotonic_clock() < probe.next_time) return;
   probe.next_time = kNever;
   etcd_probe_client_.send_request(node.etcd_peer_url, {.target = "/version"}, kRequestTimeout,
-                                  [this, node](const HttpResult& result) {
-                                    if (!result.response && is_certified_by_ip(*config_.get_config()))
-                                      return request_source_address(node);
-                                    finish_etcd_probe(node.name, result.response.has_value(), std::nullopt);
+                                  [this, node, was_unanswered = probe.was_unanswered](const HttpResult& result) {
+                                    if (may_lack_source_address(*config_.get_config(), result, was_unanswered))
+                                      return request_source_address(node, result);
+                                    finish_etcd_probe(node.name, result, std::nullopt);
                                   });
 }
 
-void PeerExchange::request_source_address(const ControlNodeAddress& node) {
+void PeerExchange::request_source_address(const ControlNodeAddress& node, const HttpResult& probe) {
   const auto config = config_.get_config();
   etcd_probe_client_.send_request(node.url, make_peer_request(*config, std::string(kSourceAddressPath), ""),
-                                  kRequestTimeout, [this, config, name = node.name](const HttpResult& result) {
-                                    finish_etcd_probe(name, false, find_uncertified_source_ip(*config->tls, result));
+                                  kRequestTimeout, [this, config, probe, name = node.name](const HttpResult& result) {
+                                    finish_etcd_probe(name, probe, find_uncertified_source_ip(*config, result));
                                   });
 }
 
-void PeerExchange::finish_etcd_probe(const std::string& peer_name, bool has_response,
+void PeerExchange::finish_etcd_probe(const std::string& peer_name, const HttpResult& result,
                                      std::optional<IpAddress> uncertified_source_ip) {
   const std::scoped_lock lock(mutex_);
   EtcdProbe& probe = etcd_probes_.at(peer_name);
-  const bool has_failed = !has_response && list_reachable_peers(kOverdueTimeout).contains(peer_name);
+  const bool has_failed = !result.response && list_reachable_peers(kOverdueTimeout).contains(peer_name);
   probe = {read_monotonic_clock() + kEtcdProbeInterval,
-           has_failed ? std::min(probe.failure_count + 1, kMaxEtcdProbeFailureCount) : 0, uncertified_source_ip};
+           has_failed ? std::min(probe.failure_count + 1, kMaxEtcdProbeFailureCount) : 0,
+           !result.response && result.may_have_been_sent, uncertified_source_ip};
 }
 
 std::string PeerExchange::describe_source_address_problem() const {

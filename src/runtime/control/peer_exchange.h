@@ -20,6 +20,9 @@ struct NodeConnectivity {
   bool receives_reports = false;
 };
 
+// Whether the result of a request to a peer's etcd_peer_url can be due to the source address of this node.
+bool may_lack_source_address(const ControlConfig& config, const HttpResult& probe, bool was_previous_probe_unanswered);
+
 // Thread-safe.
 class PeerExchange {
  public:
@@ -64,6 +67,8 @@ class PeerExchange {
     // kNever while a request is pending.
     Instant next_time = kDistantPast;
     int failure_count = 0;
+    // The last request was sent, and got no response.
+    bool was_unanswered = false;
     // This node's address as the peer sees it, if the probe has failed and this node's certificate lacks the address.
     std::optional<IpAddress> uncertified_source_ip;
   };
@@ -82,8 +87,8 @@ class PeerExchange {
   // Needs mutex_.
   void probe_etcd_peer(const ControlNodeAddress& node);
   // Completes a failed probe of the node's etcd.
-  void request_source_address(const ControlNodeAddress& node);
-  void finish_etcd_probe(const std::string& peer_name, bool has_response,
+  void request_source_address(const ControlNodeAddress& node, const HttpResult& probe);
+  void finish_etcd_probe(const std::string& peer_name, const HttpResult& result,
                          std::optional<IpAddress> uncertified_source_ip);
   void store_reply(const std::string& peer_name, const HttpResult& result);
 

@@ -4,6 +4,7 @@
 
 #include "common/input_error.h"
 #include "common/limit_counter.h"
+#include "runtime/control/change_deadline.h"
 
 namespace wovenline {
 namespace {
@@ -106,10 +107,14 @@ void RequestForwarder::receive_forwarded_requests(const HttpRequest& group, cons
     response.headers.emplace_back(kProcessTimeHeader, ProcessTime{process_id, read_monotonic_clock()}.to_string());
     respond_to_sender(std::move(response));
   };
-  // A sender that still waits sends the group again, with a deadline from this response.
-  if (const std::string_view deadline = get_header(group.headers, kProcessTimeHeader);
-      !deadline.empty() && ProcessTime{process_id_, read_monotonic_clock()}.is_past(ProcessTime::parse_text(deadline)))
-    return respond(make_error_response(kMisdirectedStatus, "timeout", "the deadline is unknown or has passed"));
+  Instant receive_time = group.receive_time;
+  if (const std::string_view header = get_header(group.headers, kProcessTimeHeader); !header.empty()) {
+    const ProcessTime deadline = ProcessTime::parse_text(header);
+    // A sender that still waits sends the group again, with a deadline from this response.
+    if (ProcessTime{process_id_, read_monotonic_clock()}.is_past(deadline))
+      return respond(make_error_response(kMisdirectedStatus, "timeout", "the deadline is unknown or has passed"));
+    receive_time = std::min(receive_time, deadline.time - kMaxChangeAge);
+  }
   // The winner of an election queues requests, so that their travel overlaps with its claim.
   if (!replicator_.is_leader() &&
       (!replicator_.is_caught_up() || replicator_.get_expected_leader_name() != config_.get_config()->name))
@@ -118,7 +123,10 @@ void RequestForwarder::receive_forwarded_requests(const HttpRequest& group, cons
   if (reader.read<uint8_t>() != kFormatVersion) reader.invalidate();
   std::vector<HttpRequest> requests;
   while (reader.get_remaining_size() > 0) {
-    requests.push_back({.method = read_field(reader), .target = read_field(reader), .body = read_field(reader)});
+    requests.push_back({.method = read_field(reader),
+                        .target = read_field(reader),
+                        .body = read_field(reader),
+                        .receive_time = receive_time});
   }
   if (!reader.is_valid() || requests.empty()) throw InputError("the forwarded requests are malformed");
 
@@ -165,26 +173,34 @@ Duration RequestForwarder::dispatch_requests() {
   }
   const ControlNodeAddress* leader = leader_name == config->name ? nullptr : config->find_node(leader_name);
   if (client_ && leader != nullptr && now >= next_send_time_ && !waiting_.empty()) {
-    while (!waiting_.empty() && sent_groups_.size() < kMaxSentGroups) send_group(leader->url);
+    while (!waiting_.empty() && sent_groups_.size() < kMaxSentGroups) send_group(now, leader->url);
     next_send_time_ = now + kGroupInterval;
   }
   if (!waiting_.empty() && now < next_send_time_) return next_send_time_ - now;
   return waiting_.empty() && sent_groups_.empty() ? kIdleInterval : kRetryInterval;
 }
 
-void RequestForwarder::send_group(const std::string& url) {
-  const uint64_t group_id = next_group_id_++;
-  RequestGroup& group = sent_groups_[group_id];
+void RequestForwarder::send_group(Instant now, const std::string& url) {
+  const auto config = config_.get_config();
+  const Duration timeout = get_forward_timeout(*config);
+  Instant deadline = now + timeout;
+  RequestGroup group;
   std::string message(1, kFormatVersion);
   for (; !waiting_.empty() && message.size() < kMaxGroupBytes; waiting_.pop_front()) {
+    const Instant change_deadline = get_change_deadline(waiting_.front().request);
+    if (now > change_deadline) {
+      waiting_.front().respond(make_expired_change_response());
+      continue;
+    }
+    deadline = std::min(deadline, change_deadline);
     const HttpRequest& request = group.emplace_back(std::move(waiting_.front())).request;
     for (const std::string* field : {&request.method, &request.target, &request.body}) append_field(message, *field);
   }
-  const auto config = config_.get_config();
-  const Duration timeout = get_forward_timeout(*config);
+  if (group.empty()) return;
+  const uint64_t group_id = next_group_id_++;
+  sent_groups_[group_id] = std::move(group);
   HttpRequest request = make_peer_request(*config, std::string(kForwardPath), std::move(message));
-  request.headers.emplace_back(kProcessTimeHeader,
-                               leader_clock_.convert_time(read_monotonic_clock() + timeout).to_string());
+  request.headers.emplace_back(kProcessTimeHeader, leader_clock_.convert_time(deadline).to_string());
   client_->send_request(url, std::move(request), timeout,
                         [this, group_id](const HttpResult& result) { finish_group(group_id, result); });
 }

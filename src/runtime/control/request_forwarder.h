@@ -33,7 +33,7 @@ class RequestForwarder {
   using RequestGroup = std::vector<WaitingRequest>;
 
   Duration dispatch_requests();
-  void send_group(const std::string& url);
+  void send_group(Instant now, const std::string& url);
   void finish_group(uint64_t group_id, const HttpResult& result);
 
   const LiveConfig& config_;

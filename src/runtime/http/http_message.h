@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/address.h"
+#include "common/units.h"
 
 namespace wovenline {
 
@@ -25,9 +26,9 @@ struct HttpRequest {
   std::string body;
   // The client's address, which HttpServer sets.
   IpAddress source_ip;
-  // For how long the complete request had waited in the kernel, as during a pause of the server. HttpServer sets it.
-  Duration queue_duration{};
-  // queue_duration then starts at the client's last bytes, which may be TLS's close_notify. HttpServer sets it.
+  // When the kernel received the request's last byte, on the monotonic clock. HttpServer sets it, and errs early.
+  Instant receive_time;
+  // receive_time is then that of the client's last bytes, which may be TLS's close_notify. HttpServer sets it.
   bool has_client_closed = false;
 
   // Still percent-encoded.

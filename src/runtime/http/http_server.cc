@@ -5,6 +5,7 @@
 
 #include "common/input_error.h"
 #include "common/limit_counter.h"
+#include "net/clocks.h"
 #include "net/socket_calls.h"
 #include "runtime/http/connection_table.h"
 #include "runtime/http/http_connection.h"
@@ -160,8 +161,10 @@ class ServerConnection final : public HttpConnection {
   void dispatch_request() {
     tcp_info info{};
     socklen_t size = sizeof info;
+    // First, so that a pause between the two readings makes the request older.
+    const Instant now = read_monotonic_clock();
     getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-    request_.queue_duration = std::chrono::milliseconds(info.tcpi_last_data_recv);
+    request_.receive_time = now - std::chrono::milliseconds(info.tcpi_last_data_recv);
     request_.has_client_closed = info.tcpi_state != TCP_ESTABLISHED;
     request_.body = std::move(parser_->get().body());
     is_awaiting_handler_ = true;

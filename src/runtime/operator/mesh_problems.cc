@@ -236,6 +236,12 @@ void add_link_problems(const json& mesh, Problems& problems) {
     problems.push_back(fmt::format("The link from {} to {} loses {}% before repair.", format_cell(link.at("from")),
                                    format_cell(link.at("to")), format_cell(link.at("loss_percent"))));
   }
+  // A link that loses most datagrams fails again before its loss is known.
+  for (const json& link : mesh.value("region_links", json::array())) {
+    if (!link.value("is_redialled", false) || has_heavy_loss(link)) continue;
+    problems.push_back(fmt::format("The link from {} to {} has just been down, and its loss is not known yet.",
+                                   format_cell(link.at("from")), format_cell(link.at("to"))));
+  }
 }
 
 void add_capacity_problems(const json& mesh, Problems& problems) {
