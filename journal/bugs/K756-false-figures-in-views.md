@@ -20,6 +20,9 @@ The independent check required "No problems." at the end of a scenario whose lin
 `MeshViewTest.LinkThatWasDownIsAProblemUntilItsLossIsKnown` failed without that.
 
 **A healthy relay was accused for 2 s** after another's black hole had ended. The recovered relay's own answer cleared it of a silence that it had caused, which left the relay behind it as the only suspect.
-An answer that narrows an old finding now withdraws it for one probe, so a true finding can be absent for 1 s. `SilentRouteLogTest.LateAnswerOfOneSuspect*` failed without that. The cause is from reading; the browser's case was not run again.
+An answer that narrows an old finding now withdraws it for one probe, so a true finding can be absent for 1 s. `SilentRouteLogTest.LateAnswerOfOneSuspect*` failed without that. In Chromium, 4 of 4 black holes then ended without an accusation of another relay.
+
+**"Route delay 0 ms" was still there** in Chromium for a caller with `no_route`. Its relay had fallen back to the peer's other relays, here itself, so the route was not empty.
+Such a caller now shows a route only if that ends at its peer's primary (`MeshViewTest.CallerWithoutARoute*`).
 
 **Its tester** saw the rules in `status` and `links`, and did not try the dashboard.

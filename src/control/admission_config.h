@@ -18,6 +18,15 @@ struct ConfiguredLink {
   std::optional<Duration> delay;
 };
 
+// One direction of a link with capacity_mbit_s.
+struct ConfiguredLinkUsage {
+  std::string from;
+  std::string to;
+  DataRate capacity;
+  // It has no room for the audio of one more caller at the default rate.
+  bool is_full = false;
+};
+
 struct AdmissionConfig {
   MeshKeys keys;
   // Relays renew the grants of live calls, so this only bounds the use of a ticket that is not attached.

@@ -117,6 +117,8 @@ class AdmissionService::Implementation {
     return ledger.get_open_size() >= kMaxOpenBatchSize || open_waiters.get_count() >= kMaxWaitingRequests;
   }
 
+  bool is_ledger_full() const { return ledger.get_calls().get_call_count() >= config.max_calls; }
+
   // Answers at once and returns false if this node cannot decide a request now.
   bool check_can_decide(const ReplyCallback& callback) const {
     if (!leader_since) {
@@ -218,7 +220,7 @@ class AdmissionService::Implementation {
 
   CallReply create_call(Instant now, MeshTime wall_time, const CallRequest& request) {
     if (admission_error) return {.outcome = CallOutcome::kUnavailable, .error = *admission_error};
-    if (ledger.get_calls().get_call_count() >= config.max_calls) {
+    if (is_ledger_full()) {
       return make_error_reply(CallOutcome::kRefused, "ledger_capacity",
                               "the ledger holds max_calls = " + std::to_string(config.max_calls) + " calls");
     }
@@ -798,6 +800,12 @@ void AdmissionService::add_observations(Instant request_time, const CallObservat
 uint64_t AdmissionService::get_clear_count() const { return implementation_->clear_count; }
 
 size_t AdmissionService::get_call_count() const { return get_ledger().get_calls().get_call_count(); }
+
+bool AdmissionService::is_ledger_full() const { return implementation_->is_ledger_full(); }
+
+std::vector<ConfiguredLinkUsage> AdmissionService::list_configured_links() const {
+  return implementation_->planner.list_configured_links();
+}
 
 bool AdmissionService::accepts_callers(Instant now, const RelayState& state) const {
   return get_relay_registry().accepts_callers(now, state) &&

@@ -92,6 +92,9 @@ class AdmissionService {
   uint64_t get_clear_count() const;
 
   size_t get_call_count() const;
+  // Whether it has reached max_calls.
+  bool is_ledger_full() const;
+  std::vector<ConfiguredLinkUsage> list_configured_links() const;
   // Whether the relay can be given callers, and how many relays can.
   bool accepts_callers(Instant now, const RelayState& state) const;
   size_t count_live_relays(Instant now) const;

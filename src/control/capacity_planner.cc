@@ -78,6 +78,19 @@ Placement CapacityPlanner::choose_ticket_relays(Instant now, const CallRecord& r
   return placement;
 }
 
+std::vector<ConfiguredLinkUsage> CapacityPlanner::list_configured_links() const {
+  const std::vector<MeshRegion>& regions = map_.get_regions();
+  std::vector<ConfiguredLinkUsage> links;
+  for (size_t index = 0; index < limits_.size(); ++index) {
+    const std::optional<DataRate> capacity = map_.get_links()[index].configured_capacity;
+    if (!capacity) continue;
+    const double headroom_kbit_s = limits_[index].get_configured_kbit_s() - budget_.get_reserved_kbit_s(index);
+    links.push_back({regions[index / regions.size()].name, regions[index % regions.size()].name, *capacity,
+                     headroom_kbit_s < get_reserved_audio_kbit_s(Participant())});
+  }
+  return links;
+}
+
 void CapacityPlanner::refresh_view(Instant now) {
   const bool changed = seen_change_count_ != registry_.get_change_count() || seen_directory_ != ledger_.get_directory();
   if (std::exchange(seen_policy_version_, ledger_.get_policy_version()) != ledger_.get_policy_version())

@@ -20,6 +20,7 @@ class CapacityPlanner {
   Placement choose_ticket_relays(Instant now, const CallRecord& record, const CallActivity& activity);
 
   const RegionMap& get_map() const { return map_; }
+  std::vector<ConfiguredLinkUsage> list_configured_links() const;
   // Rebuilds the view of the mesh if it is out of date.
   void refresh_view(Instant now);
   // Called when the reservations change other than through this planner's decisions or releases.

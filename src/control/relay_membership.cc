@@ -82,14 +82,27 @@ std::optional<uint32_t> RelayMembership::assign_generation(Instant now, RelayCon
     remove_relay(id);
   }
   if (!reserve_directory_entry(now)) return std::nullopt;
-  uint32_t generation = ledger_.get_fleet_state().last_generation;
-  do {
-    contact.id = get_assigned_relay_id(++generation);
-  } while (ledger_.get_directory()->contains(contact.id));
+  const uint32_t generation = choose_generation(contact);
+  contact.id = get_assigned_relay_id(generation);
   contact.name = make_default_relay_name(contact.id);
   register_relay(contact, generation);
   registry_.remove_relay(contact.id);
   registry_.record_assignment(now, contact.id);
+  return generation;
+}
+
+uint32_t RelayMembership::choose_generation(const RelayContact& contact) const {
+  const auto is_free = [&](uint32_t generation) {
+    return !ledger_.get_directory()->contains(get_assigned_relay_id(generation));
+  };
+  // A host that has lost its identity file would otherwise get a name without its rule.
+  for (const ExpiredRelay& expired : ledger_.get_fleet_history().expired_relays) {
+    if (expired.generation != 0 && expired.contact.addresses == contact.addresses &&
+        expired.contact.region == contact.region && is_free(expired.generation))
+      return expired.generation;
+  }
+  uint32_t generation = ledger_.get_fleet_state().last_generation + 1;
+  while (!is_free(generation)) ++generation;
   return generation;
 }
 

@@ -46,6 +46,8 @@ class RelayMembership {
   void store_region_delays(const RegionMap& map);
 
  private:
+  // For a relay that is not in the directory.
+  uint32_t choose_generation(const RelayContact& contact) const;
   bool is_drained(RelayId relay) const;
   void store_drain(RelayId relay, bool is_draining);
   void expire_relay(Instant now, RelayId relay);

@@ -79,6 +79,24 @@ TEST_F(AbsentRelayTest, OnlyTheSameHostInheritsTheRuleOfAnExpiredRelay) {
   }
 }
 
+// K1166
+TEST_F(AbsentRelayTest, ExpiredHostWithoutItsIdentityGetsItsIdAndItsRuleBack) {
+  const LoadReport first = assign_relay(1);
+  drain_relay(first.contact.name);
+  wait_for_expiry();
+  ASSERT_FALSE(has_relay(first.contact.id));
+  restart_leader_after_truncation();
+  const LoadReport other = assign_relay(2);
+  EXPECT_NE(other.contact.id, first.contact.id);
+  const LoadReport returned = assign_relay(1);
+  EXPECT_EQ(returned.generation, first.generation);
+  EXPECT_EQ(send_report(returned), ReportRejection::kNone);
+  EXPECT_TRUE(service_->get_ledger().get_policy().drains_relay(returned.contact));
+  EXPECT_GT(assign_relay(3).generation, other.generation);
+  wait_for_expiry();
+  EXPECT_NE(assign_relay(1, "b").contact.id, first.contact.id);
+}
+
 TEST_F(AbsentRelayTest, RemovalEndsTheRuleOfAnExpiredRelay) {
   drain_relay(mesh_.get_report(2).contact.name);
   shut_down_relays({2});

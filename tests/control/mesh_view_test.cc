@@ -32,13 +32,19 @@ class MeshViewTest : public AdmissionFixture {
     return describe_mesh(snapshot, {true, true}, true);
   }
 
+  std::vector<std::string> list_problems_of_view() {
+    json view = describe_view();
+    view["control_nodes"] = {{{"name", "one"}, {"state", "serving"}, {"problem", nullptr}, {"is_leader", true}}};
+    return list_mesh_problems(view);
+  }
+
   // Both callers are attached, and the first sends from relay 2 to relay 4.
-  json describe_diagnostics(const json& first_caller_fields) {
-    const CallRecord record = execute_request(make_put("one")).record;
+  json describe_diagnostics(const json& first_caller_fields, const CallRequest& request = make_put("one")) {
+    const CallRecord record = execute_request(request).record;
     json first{{"participant", 0},       {"primary", true},           {"degraded", false},   {"uplink_layer_count", 4},
                {"route_layer_count", 4}, {"downlink_layer_count", 4}, {"policed_packets", 0}};
     json second = first;
-    second["participant"] = 1;
+    second.update({{"participant", 1}, {"relay", "b-1"}});
     first["route"] = {2, 4};
     first.update(first_caller_fields);
     return describe_call_diagnostics(take_mesh_snapshot(*service_, now_), record, {}, {first, second}, now_);
@@ -308,14 +314,53 @@ TEST_F(MeshViewTest, LinkThatWasDownIsAProblemUntilItsLossIsKnown) {
       mesh_.get_report(relay).former_neighbours =
           is_usable ? std::vector<FormerNeighbour>() : std::vector<FormerNeighbour>{{3}, {4}};
     run_for(2s);
-    json view = describe_view();
-    view["control_nodes"] = {{{"name", "one"}, {"state", "serving"}, {"problem", nullptr}, {"is_leader", true}}};
-    return list_mesh_problems(view);
+    return list_problems_of_view();
   };
   EXPECT_THAT(list_problems(true, true), testing::IsEmpty());
   list_problems(false, false);
   EXPECT_THAT(list_problems(true, true), testing::ElementsAre(HasSubstr("from a to b has just been down")));
   EXPECT_THAT(list_problems(true, false), testing::IsEmpty());
+}
+
+// K1167
+TEST_F(MeshViewTest, ReservedLinkAndFullLedgerAreProblemsWhileTheyRefuseCalls) {
+  config_.links = {{.regions = {"a", "b"}, .capacity = DataRate::from_kbit_s(1000)}};
+  config_.max_calls = 9;
+  start_leader();
+  ASSERT_EQ(offer_calls(7).size(), 7);
+  run_for(1s);
+  EXPECT_THAT(list_problems_of_view(), testing::IsEmpty());
+  EXPECT_EQ(describe_view()["region_links"][0]["capacity_kbit_s"], 1000);
+  ASSERT_EQ(offer_calls(2).size(), 1);
+  ASSERT_EQ(offer_calls(2, "a", "a").size(), 1);
+  run_for(1s);
+  EXPECT_THAT(list_problems_of_view(),
+              testing::ElementsAre(HasSubstr("max_calls"), HasSubstr("from a to b is reserved"),
+                                   HasSubstr("from b to a is reserved")));
+  execute_request({CallMethod::kDelete, "call-0"});
+  run_for(1s);
+  EXPECT_THAT(list_problems_of_view(), testing::IsEmpty());
+}
+
+// K1168
+TEST_F(MeshViewTest, DiagnosticsHaveNoFiguresForTheLinkOfATurnClient) {
+  const json figures{{"access_round_trip_ms", 20}, {"downlink_loss_percent", 0}};
+  EXPECT_EQ(describe_diagnostics(figures)["callers"][0]["access_round_trip_ms"], 20);
+  CallRequest request = make_put("turn");
+  request.participants[0].turn_audio_types.emplace();
+  const json call = describe_diagnostics(figures, request);
+  for (const auto& figure : figures.items()) EXPECT_EQ(call["callers"][0].at(figure.key()), nullptr);
+  EXPECT_THAT(call["findings"], testing::IsEmpty());
+}
+
+// K756
+TEST_F(MeshViewTest, CallerWithoutARouteShowsOnlyOneThatEndsAtItsPeersPrimary) {
+  const auto get_route = [&](const json& route) {
+    return describe_diagnostics({{"reason", "no_route"}, {"route", route}})["callers"][0]["route"];
+  };
+  EXPECT_EQ(get_route({2, 4}), json({"a-1", "b-1"}));
+  EXPECT_EQ(get_route({2, 1}), json::array());
+  EXPECT_EQ(get_route(json::array({2})), json::array());
 }
 
 TEST(MeshViewQueueTest, WaitingRequestsShareOneViewAndTheExcessIsRefusedAtOnce) {

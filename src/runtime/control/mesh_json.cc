@@ -121,12 +121,19 @@ json describe_region_links(const MeshSnapshot& snapshot, ViewValidity validity) 
         (live_regions.contains(from) || live_regions.contains(to)))
       links.try_emplace({from, to});
   }
+  std::map<std::pair<std::string_view, std::string_view>, const ConfiguredLinkUsage*> usages;
+  for (const ConfiguredLinkUsage& usage : snapshot.configured_links) usages[{usage.from, usage.to}] = &usage;
   json result = json::array();
   for (const auto& [regions, totals] : links) {
-    json& link = result.emplace_back(describe_measurement(regions.first, regions.second, totals.get_measurement()));
-    link["routing_loss_percent"] = 100 * totals.get_measurement().loss_fraction;
+    const ConfiguredLinkUsage* usage = usages[regions];
+    LinkMeasurement measurement = totals.get_measurement();
+    if (usage != nullptr)
+      measurement.capacity = std::min(measurement.capacity.value_or(usage->capacity), usage->capacity);
+    json& link = result.emplace_back(describe_measurement(regions.first, regions.second, measurement));
+    link["is_fully_reserved"] = validity.has_current_ledger && usage != nullptr && usage->is_full;
+    link["routing_loss_percent"] = 100 * measurement.loss_fraction;
     link["was_usable"] = link.at("usable") || linked_pairs.contains(regions);
-    link["is_redialled"] = totals.get_measurement().is_loss_unknown && redialled_pairs.contains(regions);
+    link["is_redialled"] = measurement.is_loss_unknown && redialled_pairs.contains(regions);
   }
   return result;
 }
@@ -204,6 +211,16 @@ std::vector<RouteUsage> list_call_routes(const MeshSnapshot& snapshot, const std
   return routes;
 }
 
+// Without a path to the peer's primary, a relay tries the peer's other relays, and itself if it is one of those.
+bool has_only_fallback_route(const json& caller, const json& callers) {
+  const json& route = caller.at("route");
+  return caller.value("reason", json()) == "no_route" && !route.empty() &&
+         std::none_of(callers.begin(), callers.end(), [&](const json& peer) {
+           return peer.at("id") != caller.at("id") && peer.value("primary", false) &&
+                  peer.value("relay", json()) == route.back();
+         });
+}
+
 // A former trunk may have been closed as unneeded, but not if one of its ends dials it or has no other.
 std::vector<LinkMeasurement> list_lost_trunks(const MeshSnapshot& snapshot, const MeshSnapshot::Relay& relay) {
   const auto is_isolated = [](const MeshSnapshot::Relay& end) {
@@ -237,7 +254,10 @@ json list_unobserved_relays(const MeshSnapshot& snapshot, const std::set<RelayId
 }  // namespace
 
 MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now) {
-  MeshSnapshot snapshot{.call_count = service.get_call_count(), .policy = service.get_ledger().get_policy()};
+  MeshSnapshot snapshot{.call_count = service.get_call_count(),
+                        .policy = service.get_ledger().get_policy(),
+                        .is_ledger_full = service.is_ledger_full(),
+                        .configured_links = service.list_configured_links()};
   const RelayRegistry& registry = service.get_relay_registry();
   for (const auto& [id, contact] : *service.get_ledger().get_directory()) snapshot.relays[id].contact = contact;
   for (const RelayId id : registry.get_reached_relays()) {
@@ -284,6 +304,7 @@ json describe_mesh(const MeshSnapshot& snapshot, ViewValidity validity, bool inc
             {"region_links", describe_region_links(snapshot, validity)},
             {"region_routes", describe_region_routes(snapshot)},
             {"policy_rules", make_optional_value(validity.has_current_ledger, describe_policy_rules(snapshot.policy))},
+            {"is_ledger_full", validity.has_current_ledger && snapshot.is_ledger_full},
             {"suspect_groups", describe_suspect_groups(snapshot)}};
   if (include_details) {
     mesh["links"] = std::move(trunks);
@@ -311,8 +332,14 @@ json describe_call_diagnostics(const MeshSnapshot& snapshot, const CallRecord& r
   call["callers"] = json::array();
   for (json caller : callers) {
     caller["route"] = list_relay_names(snapshot, caller.value("route", std::vector<RelayId>()));
-    caller["id"] = record.participants[caller.value("participant", 0U) % 2].id;
+    const Participant& participant = record.participants[caller.value("participant", 0U) % 2];
+    caller["id"] = participant.id;
+    // The relay's figures are those of its own link to the client's proxy.
+    if (participant.turn_audio_types) caller["access_round_trip_ms"] = caller["downlink_loss_percent"] = nullptr;
     call["callers"].push_back(std::move(caller));
+  }
+  for (json& caller : call["callers"]) {
+    if (has_only_fallback_route(caller, call["callers"])) caller["route"] = json::array();
   }
   call["routes"] = json::array();
   const std::set<RelayId> carrying_relays = list_carrying_relays(record, activity);

@@ -27,6 +27,8 @@ struct MeshSnapshot {
   std::map<RelayId, Relay> relays;
   size_t call_count = 0;
   TrafficPolicy policy;
+  bool is_ledger_full = false;
+  std::vector<ConfiguredLinkUsage> configured_links;
 };
 
 MeshSnapshot take_mesh_snapshot(const AdmissionService& service, Instant now);

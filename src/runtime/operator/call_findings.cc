@@ -52,7 +52,7 @@ void add_caller_findings(const json& caller, const json& participants, std::set<
   if (const double silence_ms = caller.value("silence_ms", 0.0); silence_ms >= kNotableSilenceMs) {
     findings.insert(fmt::format("{} has been silent at {} for {:.0f} s, so its figures there are old.", name,
                                 format_cell(caller.value("relay", json())), silence_ms / 1000));
-  } else if (caller.value("downlink_loss_percent", 0.0) >= kNotableLossPercent) {
+  } else if (caller.value("downlink_loss_percent", json()) >= kNotableLossPercent) {
     findings.insert(fmt::format("The downlink of {} loses {}% before repair.", name,
                                 format_cell(caller.at("downlink_loss_percent"))));
   }

@@ -245,10 +245,16 @@ void add_link_problems(const json& mesh, Problems& problems) {
 }
 
 void add_capacity_problems(const json& mesh, Problems& problems) {
+  if (mesh.value("is_ledger_full", false))
+    problems.emplace_back("The ledger holds max_calls calls, so new calls get 429.");
   for (const json& link : mesh.value("region_links", json::array())) {
     if (const json layer = link.value("shed_layer", json()); !layer.is_null()) {
       problems.push_back(fmt::format("The link from {} to {} is full, and sheds {}.", format_cell(link.at("from")),
                                      format_cell(link.at("to")), format_cell(layer)));
+    } else if (link.value("is_fully_reserved", false)) {
+      problems.push_back(fmt::format(
+          "The configured capacity of the link from {} to {} is reserved, so new calls take detours or get 429.",
+          format_cell(link.at("from")), format_cell(link.at("to"))));
     }
   }
   std::map<json, uint64_t> spare_counts;
