@@ -30,8 +30,10 @@ On 12 other seeds, 7 failed before the fix and none with it. That of seed 731057
 
 ## Still open
 
-In seed 7310277 the caller leaves the starved relay within a second, but its new routes cross that relay until the shortage ends. Seed 586 has no CPU limit, but a host's limit on packets and a region's crash.
+In seed 7310277 the caller leaves the starved relay within a second, but for a region whose only trunks lead to that relay. It keeps that pair until the shortage ends, while its peer has used another region's relay since the first second. Seed 586 has no CPU limit, but a host's limit on packets and a region's crash.
 
-**Left to try.** Count saturated transit relays by what they shed.
+So no cost of transit could help: the mesh has no other route. The scenario fails 8 of 8 seeds, and 7 of 8 on 0.3.0.
+
+**Left to try.** Let the caller test the other relay as its ingress. Why it does not was not traced.
 
 **Test.** `starved_relay_stays_in_transit` is the expected failure.
