@@ -253,6 +253,24 @@ TEST_F(PolicyDeadlineTest, CallersOfADrainedRegionDoNotOverloadItsLinks) {
   }
 }
 
+TEST_F(PolicyDeadlineTest, EarlierDrainsDoNotDelayTheMoveOutOfARegion) {
+  set_delays({20ms, 20ms, 20ms});
+  std::vector<MemoryMesh::Caller*> callers;
+  for (CallId call_id = 1; call_id <= 4; ++call_id) {
+    for (const ParticipantIndex participant : {0, 1})
+      callers.push_back(&add_caller(call_id, participant, {1, 2, 3}, {1, 2, 3}, 10ms));
+  }
+  mesh_.run_for(5s);
+  // The callers' own region stays drained, and they alternate between the other two.
+  for (const auto& [region, expected_relay] : {std::pair("c", 2), {"b", 3}, {"c", 2}, {"b", 3}}) {
+    apply_rules({drain_target({PolicyScope::kRegion, "a"}), drain_target({PolicyScope::kRegion, region})});
+    mesh_.run_for(15s);
+    for (const MemoryMesh::Caller* caller : callers)
+      ASSERT_EQ(caller->client->get_statistics().primary_relay, expected_relay) << "drain of " << region;
+    mesh_.run_for(20s);
+  }
+}
+
 TEST_F(PolicyDeadlineTest, TransitLeavesADrainedRelayWhenItStops) {
   set_delays({190ms, 30ms, 30ms});
   const auto& sender = add_caller(5, 0, {1}, {2}, 40ms);

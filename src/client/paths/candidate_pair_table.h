@@ -2,6 +2,7 @@
 // its paths, so the two never negotiate. docs/failover.md has the states and invariants.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "client/paths/call_conditions.h"
@@ -161,7 +162,8 @@ class CandidatePairTable {
   // Since when the selected path has been closing.
   Instant closing_start_time_ = kNever;
   bool was_stopping_ = false;
-  // The trials that would leave a region which the policy drains, and the start of the last.
+  // The trials that would leave drained_region_, which the policy drains, and the start of the last.
+  std::string drained_region_;
   int region_exit_count_ = 0;
   Instant region_exit_time_ = kDistantPast;
   bool needs_alternatives_ = false;

@@ -63,7 +63,11 @@ void CandidatePairTable::run_trials() {
           (conditions_.is_degraded || path.is_remote ? kHighLossFraction : kImpairedLossFraction) ||
       path.get_link_delay() > kMaxLinkDelay;
   impairment_start_time_ = is_impaired ? std::min(impairment_start_time_, now_) : kNever;
-  if (!path.cost.is_closing && !path.cost.is_outside_home) region_exit_count_ = 0;
+  if (path.is_drain_optional && path.region != drained_region_) {
+    drained_region_ = path.region;
+    region_exit_count_ = 0;
+  }
+  if (!path.cost.is_closing && (!path.cost.is_outside_home || path.region == drained_region_)) region_exit_count_ = 0;
   // The waits for a near relay start again when a relay that the policy drains begins to stop.
   if (path.must_be_left() && !was_stopping_) closing_start_time_ = kNever;
   was_stopping_ = path.must_be_left();
