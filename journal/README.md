@@ -93,6 +93,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [A TURN server in the relay](turn-front.md)
 - [Moving an unmodified Chromium to its standby](turn-failover.md)
 - [One WebRTC video stream on a narrow trunk](turn-congestion.md)
+- [TURN clients during the stall of one worker](turn-worker-stall.md)
 
 ## Relay and CPU
 

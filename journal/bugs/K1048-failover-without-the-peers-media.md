@@ -15,4 +15,13 @@ The first fix alone left 3 of 12 directions of the second case at 1.1 to 1.2 s.
 **Cost.** Up to about 30 packets of 20 bytes for each takeover. A takeover on a dearer network starts up to 500 ms later.
 
 **What remains.** With two networks at both clients, 1 of 8 directions had 1.2 s and the others 0.4 to 0.8 s, where they had had up to 5.6 s.
-Two participants that lose one relay get no event for a gap under 1 s, and their incomplete records lack it.
+The incomplete records of two participants that lose one relay lack their gap (`TurnSharedRelayTest.CrashIsExpected*`). The last sequence number that it delivered ends with that relay.
+
+## The missing event
+
+Those two participants also got no event. Their standby cannot tell the crash from a cut of its trunk, which costs no audio, and its listing had replaced that of the failed relay before the control nodes confirmed the failure.
+
+They now write `no_relay` for a client that was taken over after the failed relay's last report, unless the successor has reported a degradation. It is dated before the successor's status, and the next listing repeats that, for a reader that ignores the times.
+`TurnCallerMonitorTest.CrashIsReportedAfterAHealthyTakeover*` failed without that. On real processes, all six participants of three calls had the event for gaps of 0.5 to 0.7 s.
+
+**Cost.** A shared relay that is cut off from its neighbours and the control nodes, but not from its clients, gives them the same event of about 0.6 s without any loss.

@@ -14,4 +14,6 @@ Dropping the client's checks at the old relay was rejected on paper: it cannot t
 
 **Cost.** One more session in such a record. While a client's standby is down, its record lacks long gaps of the peer's uplink. An instance that delivers nothing keeps the path to its sibling under probes.
 
-**What remains.** One of those 16 records had a false gap of 2.9 s, which was not traced.
+**A false gap.** One of those 16 records had a false gap of 2.9 s. Eight more real calls did not repeat it, but the code has a cause of that size. The newer instance counts the audio between its last delivery and the first of its successor,
+which the old relay had delivered meanwhile. It does so only if it misses the successor's first notice. An instance that reclaims a client now names no first packet, at no cost.
+`TurnSharedRelayTest.AudioOfTheOlderInstanceIsNoGap*` had a gap of 3.5 s without that, at one of its four offsets.

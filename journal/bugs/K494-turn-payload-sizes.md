@@ -1,4 +1,4 @@
-# K494: TURN drops payloads that are empty or over 1,468 bytes
+# K494: TURN dropped payloads that were empty or over 1,468 bytes
 
 **Found by** a model-run [audit of the TURN front](K490-turn-audit.md). No WebRTC stack that was tested sends such payloads.
 
@@ -9,6 +9,9 @@
 | Larger | The mesh would need fragments of payloads, which wire version 3 lacks. |
 
 **Fixed: the record.** A payload that the egress could not send still counted as on time. It now counts as missed, as does one for a client without a permission.
-`TurnCall.PayloadAboveOneDatagramIsNotOnTimeInTheRecord` failed without that. It has no cost.
+`TurnCall.PayloadThatCannotBeSent*` tests that. It has no cost.
 
-**Open: the drop.** Larger buffers for every `DatagramSink` would move the limit by 32 bytes and leave the other two rows, so that was rejected on paper, and not built. `TurnKnownIssue.PayloadAboveOneDatagramIsDropped` shows it.
+**Fixed: 1,469 to 1,500 bytes,** and from 1,425 bytes in a Data indication. The relay's send batch now has room for any TURN message, which leaves in IP fragments if it must. That has no cost.
+`TurnCall.LargestPayloadArrives*` tests it. On real processes, 0 of 30 payloads of 1,469 and of 1,500 bytes arrived before the fix, and 30 of 30 with it, over IPv4 and IPv6.
+
+**Open: the other two rows.** Both are limits of the mesh's payloads, which the SDK of 0.3.0 shares. `TurnKnownIssue.PayloadAboveTheLimit*` shows them.

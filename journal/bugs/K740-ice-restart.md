@@ -29,3 +29,9 @@ On real processes the rolling restart had gaps of 92 to 123 ms in four calls, an
 **Cost.** After a restart or takeover, Chromium's selected pair is silent for about 3 s while media arrives on the next one. A failure in that time is not covered by the standby within 1 s.
 
 That test also found that answers after 4 s, offers after 10 s, two restarts 1 s apart and `balanced` bundling held, each with a crash after it.
+
+## Clients without libwebrtc
+
+They still need an ICE restart when their relay dies (`TurnUnsteeredClientTest.NeedsAnIceRestart*`). aiortc and libnice keep one allocation, so they send only to the dead address, and their sockets take TURN messages from no other.
+A build that steered Firefox like Chromium was tried on real processes. In 2 of 2 calls the standby started no takeover, and Firefox kept its nominated pair and had no audio for the remaining 12 s.
+Any client whose relays have both stopped has no allocation left.

@@ -23,3 +23,6 @@ These ways around it were examined on paper against that source, and none was bu
 | A standby pair that has been answered once | The client selects it at once, and deletes it when it stays silent. |
 
 `TurnFailoverTest.OfferIsExpectedNotToOutrank*` shows that the selected pair has such a candidate. It has no model of libwebrtc.
+
+The second option was later tried on real processes, two calls each. With the standby first, a Chromium peer had gaps under 0.3 s in place of 2.6 s. A Firefox peer had 0.2 s in one call and 3.7 s in the other, and one client had selected its TCP pair.
+It was not kept. The four priorities of the two pairs are in the SDP or under the agents' signatures, so no relay can change them.

@@ -30,4 +30,10 @@ Skipping sequence numbers of the mesh would show the second case to an SDK too, 
 A model-run test of the first fix with Chromium measured gaps of 0.8 to 1.3 s, where they had been 1.2 to 2.6 s. It found that 8 of 21 records hid them, because the feedback on the standby's deliveries crosses the old pair.
 That feedback is now ignored; `FeedbackOnTheStandbysDeliveries*` failed without that.
 
-**What remains.** Such a record lacks the packets of the first 280 ms, and the bad window. An SDK participant's `quality` lacks what its TURN peer lost before the relay (`TurnSdkPeerTest.QualityIsExpectedToLack*`).
+## An SDK's `quality`
+
+It lacked what its TURN peer had lost before the relay. The relay's reports now say that its counts lack such packets (`PeerReport::has_uncounted_rtp`), and the SDK then runs the same `RtpLossMeter`.
+Counts from the sender's relay were rejected on paper: they would miss the packets between two instances. `TurnSdkPeerTest.QualityHasTheAudio*` was an expected failure before that, and `DrainIsNoLoss*` guards against false losses.
+It costs 3 bytes in each report to an SDK. An SDK of 0.3.0 ignores them.
+
+**What remains.** The record of a cut of only the downlink lacks the packets of the first 280 ms. No status shows the loss on a client's uplink, because the mesh's failover would take it for an outage of the path.

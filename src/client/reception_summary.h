@@ -30,7 +30,7 @@ inline void update_heartbeat_reception(CallContext& context, const PeerTracker& 
   heartbeat.has_other_instance = peer.get_report().knows_other_instance;
   heartbeat.peer_rates_kbit_s = peer.get_report().rates_kbit_s;
   heartbeat.peer_follows_target = peer.get_report().follows_target;
-  heartbeat.quality = receiver.get_monitor().get_counts(context.now);
+  heartbeat.quality = receiver.get_counts();
   heartbeat.quality.failover_count = context.get_failover_count();
 }
 

@@ -20,10 +20,16 @@ bool has_failed(Instant now, RelayId relay, uint64_t incarnation, Instant report
   const RelayState* state = registry.find_relay(relay);
   if (state == nullptr) return true;
   if (state->report.incarnation != incarnation) return now - state->report_time <= kOverdueTimeout;
-  return !registry.is_reachable(now, relay) && std::ranges::any_of(state->report.links, [&](const auto& link) {
-    const RelayState* neighbour = registry.find_relay(link.neighbour);
-    return link.usable && neighbour != nullptr && now - neighbour->report_time <= kLoadReportInterval &&
-           now - neighbour->overdue_report_time > kOverdueTimeout;
+  if (registry.is_reachable(now, relay)) return false;
+  const auto is_witness = [&](const RelayState* other) {
+    return other != nullptr && now - other->report_time <= kLoadReportInterval &&
+           now - other->overdue_report_time > kOverdueTimeout;
+  };
+  // A relay without trunks can still have served calls between its own clients.
+  if (std::ranges::none_of(state->report.links, &LinkMeasurement::usable))
+    return std::ranges::any_of(registry.get_relays(), [&](const auto& entry) { return is_witness(&entry.second); });
+  return std::ranges::any_of(state->report.links, [&](const auto& link) {
+    return link.usable && is_witness(registry.find_relay(link.neighbour));
   });
 }
 
@@ -33,14 +39,17 @@ void TurnCallerMonitor::record_report(Instant now, const LoadReport& report) {
   // The relay's own status replaces that of a failure.
   for (const CallerStatusChange& change : report.status_changes) {
     const auto caller = callers_.find({change.call_id, change.participant});
-    if (caller != callers_.end() && caller->second.state == Caller::State::kReported)
-      caller->second.state = Caller::State::kServed;
+    if (caller == callers_.end()) continue;
+    if (caller->second.state == Caller::State::kReported) caller->second.state = Caller::State::kServed;
+    if (change.reason != StatusReason::kNone) caller->second.former_incarnation.reset();
+    caller->second.owes_status = false;
   }
   const auto is_turn_caller = [](const ActiveCall& call) { return call.turn_instance_id != 0; };
   if (processes_.contains(report.incarnation) || std::ranges::any_of(report.active_calls, is_turn_caller)) {
     RelayProcess& process = processes_[report.incarnation];
     process.relay = report.contact.id;
     process.report_time = now;
+    process.is_draining = report.draining;
     process.report_stamp =
         combine_hashes(report.incarnation, report.send_time.value_or(Instant{}).time_since_epoch() / 1s);
     // The listings before a failure stay until those after it have replaced them.
@@ -70,9 +79,14 @@ void TurnCallerMonitor::record_listing(Instant now, uint64_t incarnation, RelayP
   Caller& caller = callers_[key];
   if (caller.state == Caller::State::kEnded && caller.instance_id == call.turn_instance_id) return;
   // Dated before any change that the relay's next report can have.
-  if (caller.state == Caller::State::kReported)
+  if (caller.state == Caller::State::kReported || caller.owes_status)
     add_status(now, now - kLoadReportInterval, key, call.reason, ~process.report_stamp);
-  caller = {incarnation, call.turn_instance_id, now};
+  const bool is_silent_takeover = caller.instance_id != 0 && caller.incarnation != incarnation &&
+                                  caller.state == Caller::State::kServed && call.reason == StatusReason::kNone;
+  caller = {.incarnation = incarnation,
+            .instance_id = call.turn_instance_id,
+            .listing_time = now,
+            .former_incarnation = is_silent_takeover ? std::optional(caller.incarnation) : std::nullopt};
   process.listings.emplace_back(now, key);
   ++listing_count_;
 }
@@ -103,6 +117,7 @@ void TurnCallerMonitor::report_failures(Instant now, const RelayRegistry& regist
     process.has_failed = true;
     for (const auto& listing : process.listings) {
       Caller* caller = find_caller(incarnation, listing);
+      if (caller == nullptr) report_takeover_outage(now, incarnation, process, listing.second);
       if (caller == nullptr || caller->state != Caller::State::kServed) continue;
       caller->state = Caller::State::kReported;
       histories_.add_failed_instance(now, listing.second.first, listing.second.second, caller->instance_id);
@@ -111,6 +126,20 @@ void TurnCallerMonitor::report_failures(Instant now, const RelayRegistry& regist
     }
   }
   std::erase_if(processes_, [](const auto& entry) { return entry.second.listings.empty(); });
+}
+
+// A standby that takes over both participants cannot tell a crash, which has cost audio, from a cut of its trunk.
+void TurnCallerMonitor::report_takeover_outage(Instant now, uint64_t incarnation, const RelayProcess& process,
+                                               const CallerKey& key) {
+  const auto entry = callers_.find(key);
+  if (entry == callers_.end()) return;
+  Caller& caller = entry->second;
+  if (caller.former_incarnation != incarnation || caller.state != Caller::State::kServed || process.is_draining ||
+      process.report_time >= caller.listing_time)
+    return;
+  caller.former_incarnation.reset();
+  caller.owes_status = true;
+  add_status(now, process.report_time, key, StatusReason::kNoRelay, process.report_stamp);
 }
 
 RelayId TurnCallerMonitor::find_serving_relay(CallId call_id, ParticipantIndex participant) const {

@@ -29,6 +29,10 @@ class TurnCallerMonitor {
     uint32_t instance_id = 0;
     Instant listing_time;
     State state = State::kServed;
+    // Of the relay that was serving it before that listing, unless this one has reported a degradation since.
+    std::optional<uint64_t> former_incarnation;
+    // Its newest event is older than its newest status, which the next listing therefore repeats.
+    bool owes_status = false;
   };
 
   // One run of a relay.
@@ -37,6 +41,7 @@ class TurnCallerMonitor {
     Instant report_time;
     // A hash of that report's incarnation and second, from which the nodes derive equal event IDs.
     uint64_t report_stamp = 0;
+    bool is_draining = false;
     bool has_failed = false;
     // Of the first report after a failure.
     Instant return_time = kDistantPast;
@@ -48,6 +53,7 @@ class TurnCallerMonitor {
   void remove_listings(Instant end_time, uint64_t incarnation, RelayProcess& process);
   // Null if a later listing has replaced this one.
   Caller* find_caller(uint64_t incarnation, const std::pair<Instant, CallerKey>& listing);
+  void report_takeover_outage(Instant now, uint64_t incarnation, const RelayProcess& process, const CallerKey& key);
   void add_status(Instant now, Instant time, const CallerKey& key, StatusReason reason, uint64_t report_stamp);
 
   CallHistoryTable& histories_;

@@ -17,17 +17,27 @@ constexpr Duration kMaxDtlsBacklog = 400ms;
 // A voice call has little RTCP, and no other layer for it. The checks and the handshake of its start must leave it
 // room.
 constexpr Duration kMaxVoiceRtcpBacklog = 550ms;
+// RTCP could keep the backlog above kMaxDtlsBacklog for good. In a voice call DTLS may then still use this share of the
+// time, which is about what audio of 100 packets a second leaves.
+constexpr int kReservedDtlsPercent = 8;
+constexpr Duration kMaxReservedDtlsBacklog = 1s;
 // Beyond this the policer drops audio, which therefore takes no room.
 constexpr Duration kMaxBacklog = 600ms;
 
 }  // namespace
 
 Layer BundleClassifier::select_layer(Instant now, Bytes datagram, uint32_t audio_kbit_s, bool admits_video) {
-  if (!is_audio(now, datagram, admits_video)) return Layer::kVideo0;
+  const bool fits_layer = is_audio(now, datagram, admits_video);
+  if (!fits_layer && (admits_video || !is_dtls(datagram) || !has_reserved_room(now))) return Layer::kVideo0;
   const DataRate rate = DataRate::from_kbit_s(audio_kbit_s * kAudioRateFactor);
   const Duration duration = std::max(kAudioLayerInterval, audio_kbit_s > 0 ? rate.get_time_for(datagram.size()) : 0us);
+  if (!fits_layer) reserve_busy_time_ = std::max(reserve_busy_time_, now) + duration * 100 / kReservedDtlsPercent;
   audio_busy_time_ = std::clamp(audio_busy_time_, now, now + kMaxBacklog) + duration;
   return Layer::kAudio;
+}
+
+bool BundleClassifier::has_reserved_room(Instant now) const {
+  return audio_busy_time_ < now + kMaxBacklog && reserve_busy_time_ < now + kMaxReservedDtlsBacklog;
 }
 
 bool BundleClassifier::is_audio(Instant now, Bytes datagram, bool admits_video) {

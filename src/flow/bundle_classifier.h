@@ -24,10 +24,13 @@ class BundleClassifier {
 
  private:
   bool is_audio(Instant now, Bytes datagram, bool admits_video);
+  bool has_reserved_room(Instant now) const;
 
   RtpStreamTable streams_;
   // When the packets of the audio layer so far would have been sent, at the highest rate.
   Instant audio_busy_time_ = kDistantPast;
+  // The same for the DTLS records that have used the reserved share of a voice call.
+  Instant reserve_busy_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

@@ -57,10 +57,13 @@ const SocketAddress* TurnAllocation::find_channel_peer(Instant now, uint16_t num
 
 bool TurnAllocation::send_payload(Instant now, const SocketAddress& peer, Bytes payload, Random& random,
                                   DatagramSink& sink) const {
-  if (!has_permission(now, peer.ip) || kChannelHeaderSize + payload.size() > kMaxDatagramSize) return false;
+  // A relay's driver has room for any TURN message. Other sinks may have only kMaxDatagramSize bytes.
+  const MutableBytes buffer = sink.begin_datagram();
+  const size_t padded_size = kChannelHeaderSize + (payload.size() + 3) / 4 * 4;
+  if (!has_permission(now, peer.ip) || padded_size > buffer.size()) return false;
   const auto channel = std::ranges::find(channels_, peer, &Channel::peer);
   if (channel != channels_.end() && now < channel->expiry_time) {
-    sink.commit_datagram(path, write_channel_data(channel->number, payload, is_stream(), sink.begin_datagram()));
+    sink.commit_datagram(path, write_channel_data(channel->number, payload, is_stream(), buffer));
     return true;
   }
   StunMessage indication{.method = StunMethod::kData,
@@ -69,7 +72,7 @@ bool TurnAllocation::send_payload(Instant now, const SocketAddress& peer, Bytes 
                          .data = ByteVector(payload.begin(), payload.end())};
   SeededEntropy(random()).fill_bytes(indication.transaction_id);
   const ByteVector message = encode_stun(indication);
-  if (message.size() > kMaxDatagramSize) return false;
+  if (message.size() > buffer.size()) return false;
   sink.send_datagram(path, message);
   return true;
 }

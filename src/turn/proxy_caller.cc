@@ -56,7 +56,8 @@ ProxyCaller::ProxyCaller(Worker& worker, const TurnGrant& grant, InstanceId id, 
                .now = worker.now - (grant.terms.peer_uses_turn ? kTurnAccessAllowance : 0ms),
                .instance = {.id = id}},
       cipher_(grant.terms.end_to_end_key, grant.grant.call_id, grant.grant.participant),
-      classifier_(grant.terms.audio_payload_types) {
+      classifier_(grant.terms.audio_payload_types),
+      peer_uses_turn_(grant.terms.peer_uses_turn) {
   is_local_ = true;
   set_relays(grant.terms);
 }
@@ -131,8 +132,11 @@ void ProxyCaller::detach_moved_caller(Instant successor_time, Instant contact_ti
         counts.on_time_packets[index] -= std::min(unconfirmed_counts_[index], counts.on_time_packets[index]);
         counts.estimated_packets[index] += unconfirmed_counts_[index];
       }
-      if (has_unconfirmed_audio_)
+      if (has_unconfirmed_audio_) {
         counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, unreachable_duration / 1ms);
+        // That time is over 2% of a window.
+        counts.bad_window_count += 1 + unreachable_duration / kLossWindowDuration;
+      }
     }
     const Instant end_time =
         successor_time > context_.start_time ? std::clamp(successor_time, heartbeat_time_, now) : now;
@@ -166,6 +170,8 @@ void ProxyCaller::set_presence(const Presence& presence) {
   context_.now = worker_.now;
   const Presence previous = std::exchange(presence_, presence);
   is_unconfirmed_ = presence.is_unconfirmed;
+  // The status has been frozen since the start.
+  if (previous.is_unconfirmed && !presence.is_unconfirmed && !is_in_first_contact()) update_status();
   if (presence.is_primary != previous.is_primary || presence.is_unconfirmed != previous.is_unconfirmed ||
       presence.is_client_silent != previous.is_client_silent || context_.heartbeat.sequence == 0)
     send_heartbeat();
@@ -177,6 +183,7 @@ void ProxyCaller::set_presence(const Presence& presence) {
     succeeded_counts_ = receiver_.get_monitor().get_counts(get_reception_end_time());
     rtp_losses_.raise_counts(succeeded_counts_);
   }
+  if (previous.may_use_sibling && !presence.may_use_sibling) listing_time_ = kDistantPast;
   // It precedes the first payload, so that the peer's answer comes to this relay.
   if (presence.sends_reports && !previous.sends_reports) send_report();
 }
@@ -341,7 +348,9 @@ void ProxyCaller::update_status() {
       awaits_verdict != is_status_pending_)
     send_heartbeat();
   // The listing has a status too, which ends that of the former relay's failure.
-  if (presence_.has_client && now - listing_time_ >= kTurnCallerListInterval && !awaits_verdict) list_caller();
+  if (presence_.has_client && !presence_.may_use_sibling && now - listing_time_ >= kTurnCallerListInterval &&
+      !awaits_verdict)
+    list_caller();
 }
 
 bool ProxyCaller::is_in_first_contact() const { return context_.now - kFirstContactTime < first_report_time_; }
@@ -429,6 +438,8 @@ void ProxyCaller::send_report_to(const AttachmentList& peer_relays) {
   if (presence_.is_unconfirmed && !is_in_first_contact()) report.reception = Reception::kUnreachable;
   report.relays = context_.relays;
   report.is_handover = succession_ == Succession::kHandover;
+  // A TURN peer has its own meter, which knows what its other relay may have delivered.
+  report.has_uncounted_rtp = !peer_uses_turn_;
   report.egresses = {peer_.get_primary_relay()};
   report.receipts = peer_.list_receipts();
   report.audio_loss = peer_.find_audio_loss();

@@ -3,11 +3,11 @@
 #pragma once
 
 #include "client/messages/message_channel.h"
+#include "client/rtp_loss_meter.h"
 #include "client/status_monitor.h"
 #include "flow/bundle_classifier.h"
 #include "relay/callers/caller_link.h"
 #include "turn/client_sink.h"
-#include "turn/rtp_loss_meter.h"
 #include "turn/video_shaper.h"
 #include "wire/turn_credential.h"
 
@@ -46,8 +46,10 @@ class ProxyCaller final : public CallerLink {
     bool is_in_doubt = false;
     // The other relay is about to take over if it reaches the client.
     bool is_client_unreachable = false;
-    // The client has not answered this instance's takeover.
+    // The client has not answered this instance's takeover, or nothing shows that it has left the other relay.
     bool is_unconfirmed = false;
+    // Its data has stopped while the other relay is unreachable. The control nodes expect it where it was last listed.
+    bool may_use_sibling = false;
     // The other relay serves it, with a newer instance, which reports the status.
     bool has_successor = false;
 
@@ -148,6 +150,7 @@ class ProxyCaller final : public CallerLink {
   // Some of those payloads are RTP audio. STUN, DTLS and RTCP have that layer too.
   bool has_unconfirmed_audio_ = false;
   BundleClassifier classifier_;
+  const bool peer_uses_turn_;
   VideoShaper shaper_;
   Presence presence_;
   Duration access_delay_ = kTurnAccessAllowance;

@@ -35,10 +35,13 @@ class ReachabilityMonitor {
   }
 
   bool needs_probe(Instant now) const { return is_overdue(now, kProbeDelay, kProbeDelay); }
-  // Returns whether a client that is heard, but sends no feedback, gets a probe now. The repetitions are frequent, so
-  // that random loss cannot take all, and this relay is answered before its standby after an outage of the downlink.
+  // Returns whether a client that is heard or only listens, but sends no feedback, gets a probe now. The repetitions
+  // are frequent, so that random loss cannot take all, and this relay is answered before its standby after an outage of
+  // the downlink.
   bool poll_downlink_probe(Instant now) {
-    if (!has_responded_ || delivery_time_ > now - kFeedbackTimeout || now - payload_time_ >= kProbeDelay) return false;
+    if (!has_responded_ || delivery_time_ > now - kFeedbackTimeout ||
+        (is_sending_media() && now - payload_time_ >= kProbeDelay))
+      return false;
     if (first_probe_time_ != kNever) {
       const Duration duration = now - first_probe_time_;
       if (duration < kProbeDelay ||
@@ -76,10 +79,12 @@ class ReachabilityMonitor {
   // A client that answers for this long without media is on hold, and its radio may sleep.
   static constexpr Duration kMaxMediaPause = 2s;
 
+  // As of its last payload.
+  bool is_sending_media() const { return media_time_ > payload_time_ - kMaxMediaPause; }
   bool is_overdue(Instant now, Duration silence_timeout, Duration response_timeout) const {
     // The pair is not connected yet.
     if (!has_responded_) return false;
-    return (media_time_ > payload_time_ - kMaxMediaPause && now - payload_time_ >= silence_timeout) ||
+    return (is_sending_media() && now - payload_time_ >= silence_timeout) ||
            (awaits_response() && now - check_time_ >= response_timeout);
   }
 

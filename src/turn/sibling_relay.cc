@@ -144,7 +144,8 @@ bool SiblingRelay::may_have_taken_over(Instant data_time, Instant check_time) {
   if (!is_client_silent && now - contact_check_time_ < kContactCheckInterval) return false;
   contact_check_time_ = now;
   if (!is_unreachable(id_)) contact_time_ = now;
-  return is_client_silent && contact_time_ != now && data_time < contact_time_ + kMaxMoveDuration &&
+  return is_client_silent && contact_time_ != now && contact_time_ != kDistantPast &&
+         data_time < contact_time_ + kMaxMoveDuration &&
          contact_time_ < std::max(data_time + kNoticeLifetime, check_time + kMaxCheckInterval);
 }
 

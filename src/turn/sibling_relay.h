@@ -1,7 +1,7 @@
 // The other of a TURN participant's two relays. At most one of them serves the client, and tells the other so.
 #pragma once
 
-#include "turn/rtp_loss_meter.h"
+#include "client/rtp_loss_meter.h"
 #include "wire/packet.h"
 #include "wire/turn_credential.h"
 
@@ -83,6 +83,7 @@ class SiblingRelay {
   bool has_asked_successor() const { return has_asked_successor_ && has_waiting_successor(); }
 
   bool is_serving() const;
+  bool has_served_since(Instant time) const { return notice_time_ > time; }
   // Whether the client is being served by a relay of an earlier credential, which its ICE restart will leave.
   bool has_predecessor();
   // It serves, but refuses the allocations of an ICE restart.

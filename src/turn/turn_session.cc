@@ -32,6 +32,10 @@ constexpr Duration kMinStallDuration = 300ms;
 constexpr Duration kMaxCloseDuration = 1s;
 // If the client returns to both relays at once, the sibling says so within this time of a response to this relay.
 constexpr Duration kRevocationTime = 30ms;
+// A peer that is at another relay, or moves too, has been heard within this time of a takeover.
+constexpr Duration kPeerContactTimeout = 1200ms;
+// libwebrtc sends a check every 480 ms while its selected pair works, and otherwise every 48 ms.
+constexpr double kMaxConnectedChecksPerSecond = 3;
 // Several times the usual size. A notice with a larger check might not fit a message of the trunk.
 constexpr size_t kMaxCheckSize = 1024;
 constexpr uint8_t kDtlsHandshakeType = 22;
@@ -163,7 +167,13 @@ bool TurnSession::receive_stun(const IcePair& pair, Bytes payload, Instant arriv
   if (message && !message->is_response()) {
     const Duration interval = now - std::exchange(check_time_, now);
     if (interval >= kMinConsentInterval && interval < kClientSilenceTime) periodic_payload_time_ = now;
+    if (is_takeover_suspended() && !check_bucket_.take_tokens(now, 1, kMaxConnectedChecksPerSecond))
+      follows_sibling_failure_ = false;
     if (!pairs_.record_check(now, pair, *message)) return false;
+  }
+  if (is_takeover_suspended() && !is_offer_unanswered()) {
+    payload_time_ = std::max(payload_time_, arrival_time);
+    return false;
   }
   if (state_ != State::kStandby) return true;
   if (pairs_.has_ice() && !accepts_check()) return false;
@@ -261,8 +271,9 @@ void TurnSession::handle_notice(ServingNotice notice) {
   } else if (!has_successor() && has_lost_data() && !std::exchange(has_offered_return_, true)) {
     owes_notice_ = true;
     send_notice();
-  } else if ((has_successor() || (!notice.requests_takeover && !notice.is_client_unreachable)) &&
-             (!is_client_active || has_only_checks)) {
+  } else if (is_takeover_suspended() ||
+             ((has_successor() || (!notice.requests_takeover && !notice.is_client_unreachable)) &&
+              (!is_client_active || has_only_checks))) {
     next_state_ = State::kStandby;
   }
 }
@@ -302,7 +313,8 @@ void TurnSession::enter_state(State state) {
   // A takeover that the client has not followed leaves it with the sibling too.
   const bool has_moved = state == State::kStandby && (sibling_.is_serving() || is_offer_unused);
   payload_time_ = kDistantPast;
-  has_delivered_ = has_offered_return_ = needs_reclaim_ = false;
+  has_delivered_ = has_offered_return_ = needs_reclaim_ = has_reclaimed_ = false;
+  follows_sibling_failure_ = state == State::kTakingOver && sibling_.has_relay() && sibling_.detect_failure();
   if (state == State::kStandby) {
     peer_check_.clear();
     ringing_time_ = kNever;
@@ -325,6 +337,7 @@ void TurnSession::reclaim_client() {
   enter_state(State::kStandby);
   peer_check_ = std::move(peer_check);
   enter_state(State::kServing);
+  has_reclaimed_ = true;
   payload_time_ = worker_.now;
   notice_time_ = kDistantPast;
   update_presence();
@@ -365,8 +378,16 @@ void TurnSession::update_state() {
   } else if (is_client_lost()) {
     enter_state(State::kStandby);
   } else if (state_ == State::kTakingOver && now - state_time_ > kTakeoverTime) {
-    enter_state(is_offer_unanswered() ? State::kStandby : State::kServing);
+    if (is_offer_unanswered()) {
+      enter_state(State::kStandby);
+    } else if (!is_takeover_in_doubt()) {
+      enter_state(State::kServing);
+    }
   }
+  // The former instance may have reported a status after this one's last, and have ended without saying so.
+  if (std::exchange(was_sibling_serving_, sibling_.is_serving()) && !was_sibling_serving_ &&
+      state_ != State::kStandby && sibling_.has_served_since(caller_->get_start_time()))
+    caller_->repeat_status();
   update_reachability();
   update_presence();
 }
@@ -396,6 +417,16 @@ bool TurnSession::has_successor() const { return sibling_.get_start_time() > cal
 
 bool TurnSession::is_offer_unanswered() const {
   return state_ == State::kTakingOver && pairs_.is_steered() && payload_time_ == kDistantPast;
+}
+
+// The sibling may only be cut off from this relay, and still serve both participants.
+bool TurnSession::is_takeover_in_doubt() const {
+  return state_ == State::kTakingOver && follows_sibling_failure_ && pairs_.is_steered() &&
+         !caller_->has_received_from_peer();
+}
+
+bool TurnSession::is_takeover_suspended() const {
+  return is_takeover_in_doubt() && worker_.now - state_time_ > kPeerContactTimeout;
 }
 
 void TurnSession::detect_stall() {
@@ -436,14 +467,19 @@ void TurnSession::update_presence() {
   // If the peer moves too, its old instance would return to this one, and both clients would keep their old pairs.
   const bool is_handed_over =
       has_successor() && (worker_.should_move_callers() || is_replaced_ || unreachable_time_ != kNever);
+  const bool is_unconfirmed = is_offer_unanswered() || is_takeover_in_doubt();
+  // The client owes RTCP, and may have returned to a sibling that cannot say so.
+  const bool may_use_sibling = pairs_.is_steered() && has_lost_data() && data_time_ - rtcp_time_ < kClientSilenceTime &&
+                               sibling_.has_relay() && sibling_.detect_failure();
   caller_->set_presence(
       {.is_primary = is_in_use || is_ringing || invites_peer,
-       .sends_reports = (is_in_use && !is_silent && !is_handed_over) || invites_peer,
+       .sends_reports = ((is_in_use && !is_silent && !is_handed_over) || invites_peer) && !is_takeover_suspended(),
        .is_client_silent = is_silent || has_only_checks,
        .has_client = is_in_use,
-       .is_in_doubt = (may_have_moved && sibling_.has_relay()) || is_offer_unanswered(),
+       .is_in_doubt = (may_have_moved && sibling_.has_relay()) || is_unconfirmed,
        .is_client_unreachable = unreachable_time_ != kNever && worker_.now - unreachable_time_ < kTakeoverTime,
-       .is_unconfirmed = is_offer_unanswered(),
+       .is_unconfirmed = is_unconfirmed,
+       .may_use_sibling = may_use_sibling,
        .has_successor = has_successor()});
 }
 
@@ -610,7 +646,7 @@ void TurnSession::send_notice() {
   const bool is_due =
       payload_time_ > std::max(notice_time_, now - kActivityTime - kUpdateInterval) &&
       (now - notice_time_ >= kNoticeInterval || worker_.is_draining() || peer_relays.front() != announced_peer_relay_);
-  if (!std::exchange(owes_notice_, false) && !is_due) return;
+  if ((!std::exchange(owes_notice_, false) && !is_due) || is_takeover_suspended()) return;
   notice_time_ = now;
   announced_peer_relay_ = peer_relays.front();
   sibling_.send_notice(make_notice());
@@ -624,7 +660,8 @@ ServingNotice TurnSession::make_notice() const {
           .uptime_ms = (worker_.now - caller_->get_start_time()) / 1ms,
           .peer_relays = caller_->get_peer_relays(),
           .is_client_unreachable = unreachable_time_ != kNever,
-          .first_audio = caller_->get_first_audio(),
+          // The former instance of this relay has delivered the audio since the sibling's last.
+          .first_audio = has_reclaimed_ ? std::nullopt : caller_->get_first_audio(),
           .network_cost = pairs_.get_network_cost(),
           .has_lost_data = has_lost_data()};
 }

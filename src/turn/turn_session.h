@@ -68,6 +68,10 @@ class TurnSession final : ProxyCaller::Listener {
   bool end_session();
   bool has_successor() const;
   bool is_offer_unanswered() const;
+  bool is_takeover_in_doubt() const;
+  // Such a takeover sends nothing to the peer or the sibling, so that the sibling keeps the call once it is reachable
+  // again.
+  bool is_takeover_suspended() const;
   void detect_stall();
   void update_state();
   // Whether the client was sending consent checks, RTP or RTCP at its last payload.
@@ -133,6 +137,14 @@ class TurnSession final : ProxyCaller::Listener {
   // Set inside the relay's packet path, and applied by poll.
   std::optional<State> next_state_;
   bool needs_reclaim_ = false;
+  // reclaim_client has started this instance.
+  bool has_reclaimed_ = false;
+  // The sibling's failure has started this instance, and the client's checks have not shown the loss of its pair there.
+  bool follows_sibling_failure_ = false;
+  // For the checks during a suspended takeover.
+  TokenBucket check_bucket_;
+  // As of the last update.
+  bool was_sibling_serving_ = false;
   // This instance has told an older one of the sibling that the client has stopped sending data here.
   bool has_offered_return_ = false;
   Instant state_time_;

@@ -128,6 +128,9 @@ struct PeerReport {
   bool knows_other_instance = false;
   // This instance has taken over from a running one, so no packet was lost between them.
   bool is_handover = false;
+  // The sender is the relay of a TURN client, so sent_counts lacks the RTP packets that were lost on that client's
+  // link.
+  bool has_uncounted_rtp = false;
   // With closed: the time from the close to this report.
   Duration close_age{};
   // With closed: the whole round trip of the access link, if that exceeds access_round_trip_time.
@@ -151,7 +154,7 @@ struct PeerReport {
         field<16>(uptime), field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask),
         field<30>(clock_uncertain), field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
         field<19>(is_route_narrow), field<24>(downlink_audio_limit), field<20>(follows_target), field<31>(is_handover),
-        field<21>(audio_pauses), field<22, AsMilliseconds>(close_round_trip_time));
+        field<21>(audio_pauses), field<22, AsMilliseconds>(close_round_trip_time), field<23>(has_uncounted_rtp));
   }
 };
 

@@ -25,6 +25,16 @@ class TurnCallerMonitorTest : public MembershipFixture {
     run_for(kCallSliceCount * kLoadReportInterval);
   }
 
+  void list_takeover_after_crash(StatusReason reason) {
+    mesh_.set_running(1, false);
+    run_for(100ms);
+    LoadReport report = mesh_.get_report(2);
+    std::erase_if(report.links, [](const auto& link) { return link.neighbour == 1; });
+    report.active_calls = {{.call_id = call_id_, .turn_instance_id = 8, .participant = 1}};
+    report.active_calls[0].reason = reason;
+    service_->receive_load_report(now_, report);
+  }
+
   void end_session(SessionEnd end) {
     mesh_.get_report(1).ended_calls = {{.call_id = call_id_, .participant = 1, .session = {end}, .instance_id = 7}};
     run_for(kLoadReportInterval);
@@ -199,6 +209,29 @@ TEST_F(TurnCallerMonitorTest, ClientThatHasMovedIsNotReported) {
   serve_client(2, 8);
   mesh_.set_running(1, false);
   EXPECT_THAT(collect_reasons(10s), IsEmpty());
+}
+
+// K1048. A standby that has taken over both participants knows of no outage.
+TEST_F(TurnCallerMonitorTest, CrashIsReportedAfterAHealthyTakeoverAndEndsWithTheNextListing) {
+  list_takeover_after_crash(StatusReason::kNone);
+  EXPECT_THAT(collect_reasons(1500ms), ElementsAre(StatusReason::kNoRelay));
+  EXPECT_THAT(execute_request({CallMethod::kGet, "call-0"}).turn_relays, ElementsAre(kNoRelay, 2));
+  serve_client(2, 8);
+  EXPECT_THAT(collect_reasons(30s), ElementsAre(StatusReason::kNone));
+}
+
+TEST_F(TurnCallerMonitorTest, CrashIsNotReportedIfTheSuccessorKnowsOfTheOutage) {
+  list_takeover_after_crash(StatusReason::kSendLoss);
+  EXPECT_THAT(collect_reasons(10s), IsEmpty());
+}
+
+// K1056.
+TEST_F(TurnCallerMonitorTest, CrashOfARelayWithoutTrunksIsReported) {
+  for (RelayId relay = 1; relay <= 4; ++relay)
+    std::erase_if(mesh_.get_report(relay).links, [&](const auto& link) { return relay == 1 || link.neighbour == 1; });
+  EXPECT_THAT(collect_reasons(10s), IsEmpty());
+  mesh_.set_running(1, false);
+  EXPECT_THAT(collect_reasons(1500ms), ElementsAre(StatusReason::kNoRelay));
 }
 
 TEST_F(TurnCallerMonitorTest, MissingReportsAloneAreNoFailure) {

@@ -1,6 +1,7 @@
 #include "mesh/memory_mesh.h"
 
 #include "wire/datagram_header.h"
+#include "wire/turn_framing.h"
 
 namespace wovenline {
 
@@ -23,7 +24,7 @@ class MemoryMesh::Sink final : public DatagramSink {
  private:
   MemoryMesh& mesh_;
   SocketAddress source_;
-  std::array<uint8_t, kMaxDatagramSize> buffer_;
+  std::array<uint8_t, kMaxTurnMessageSize> buffer_;
 };
 
 MemoryMesh::MemoryMesh(std::vector<RelayConfig> configs) : configs_(std::move(configs)) {

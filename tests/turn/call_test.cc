@@ -98,13 +98,38 @@ TEST(TurnCall, PayloadsThatTheDriverDropsAreNotOnTimeInTheRecord) {
   EXPECT_EQ(counts.on_time_packets[1], count_packets({&second}, TurnMesh::kVideoType));
 }
 
-TEST(TurnCall, PayloadAboveOneDatagramIsNotOnTimeInTheRecord) {
+TEST(TurnCall, LargestPayloadArrivesOnAChannelAndInADataIndication) {
   TurnMesh mesh("ab");
   auto [first, second] = mesh.add_turn_call(5);
-  for (const size_t size : {1468, 1469}) first.send_channel_data(make_rtp_packet(TurnMesh::kVideoType, size, size));
+  const ByteVector payload = make_rtp_packet(TurnMesh::kVideoType, 1, kMaxPayloadSize);
+  first.send_channel_data(payload);
   mesh.run_for(200ms);
   ASSERT_EQ(second.refresh_allocation(0), StunError::kNone);
+  EXPECT_THAT(second.deliveries, testing::ElementsAre(testing::Field(&TurnTestClient::Delivery::payload, payload)));
+
+  auto [sender, receiver] = mesh.add_turn_call(6);
+  TurnTestClient& listener = mesh.add_client(2, receiver.credential);
+  ASSERT_EQ(listener.allocate_address(), StunError::kNone);
+  ASSERT_EQ(listener.create_permission(sender.relayed_address), StunError::kNone);
+  sender.send_channel_data(payload);
+  mesh.run_for(200ms);
+  EXPECT_THAT(listener.deliveries, testing::ElementsAre(testing::Field(&TurnTestClient::Delivery::payload, payload)));
+}
+
+TEST(TurnCall, PayloadThatCannotBeSentIsNotOnTimeInTheRecord) {
+  TurnMesh mesh("ab");
+  auto [first, second] = mesh.add_turn_call(5);
+  first.send_channel_data(make_rtp_packet(TurnMesh::kVideoType, 1));
+  mesh.run_for(200ms);
+  // It has no permission.
+  TurnTestClient& other = mesh.add_client(2, second.credential);
+  ASSERT_EQ(other.allocate_address(), StunError::kNone);
+  ASSERT_EQ(second.refresh_allocation(0), StunError::kNone);
+  first.send_channel_data(make_rtp_packet(TurnMesh::kVideoType, 2));
+  mesh.run_for(200ms);
+  ASSERT_EQ(other.refresh_allocation(0), StunError::kNone);
   const ReceptionCounts counts = mesh.get_relay(2).build_load_report().ended_calls.at(0).counts;
+  EXPECT_EQ(counts.expected_packets[1], 2);
   EXPECT_EQ(counts.on_time_packets[1], second.deliveries.size());
 }
 

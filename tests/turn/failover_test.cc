@@ -301,6 +301,59 @@ TEST_F(TurnAccessCutTest, FeedbackOnTheStandbysDeliveriesDoesNotHideTheGapOfAOne
   EXPECT_GE(take_sessions(1).at(0).counts.longest_audio_gap_ms, 500);
 }
 
+TEST_F(TurnAccessCutTest, CutOfAListenerIsFoundByItsMissingFeedback) {
+  for (int step = 0; step < 12; ++step) {
+    send_media(mesh_, {&peer_}, 240ms);
+    primary_.send_channel_data(ByteVector{0x8f, 205, 0, 1, 0, 0, 0, 0});
+  }
+  mesh_.link_filter = [&](const auto& datagram) {
+    return datagram.source != primary_.address && datagram.destination != primary_.address;
+  };
+  send_media(mesh_, {&peer_}, 800ms);
+  EXPECT_GT(count_packets({&standby_}), 0);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 4s);
+  const ReceptionCounts counts = take_sessions(1).at(0).counts;
+  EXPECT_THAT(counts.longest_audio_gap_ms, testing::AllOf(testing::Ge(600), testing::Le(800)));
+  EXPECT_EQ(counts.bad_window_count, 1);
+}
+
+TEST_F(TurnAccessCutTest, CutOfOnlyTheUplinkIsExpectedToCountAsAGap) {
+  mesh_.link_filter = [&](const auto& datagram) { return datagram.source != primary_.address; };
+  send_media(mesh_, {&primary_, &peer_}, 560ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 4s);
+  EXPECT_EQ(count_packets({&primary_, &standby_}), 383);
+  const ReceptionCounts counts = take_sessions(1).at(0).counts;
+  EXPECT_LE(counts.longest_audio_gap_ms, 700);
+  report_expected_failure(counts.longest_audio_gap_ms > 200, "K1141: a cut of the uplink is recorded as a gap");
+}
+
+TEST_F(TurnAccessCutTest, NeitherLossNorAnOutageOfItsOwnLinkMovesAListener) {
+  Random random(1);
+  uint64_t loss_percent = 0;
+  mesh_.link_filter = [&](const auto& datagram) {
+    const auto is_client = [&](const auto& address) {
+      return address == primary_.address || address == standby_.address;
+    };
+    return (!is_client(datagram.source) && !is_client(datagram.destination)) || random() % 100 >= loss_percent;
+  };
+  send_media(mesh_, {&peer_}, 3s);
+  for (Duration outage = 400ms; outage < 2500ms; outage += 130ms) {
+    loss_percent = 100;
+    send_media(mesh_, {&peer_}, outage);
+    loss_percent = 0;
+    primary_.send_channel_data(make_check("peer:own", ++transaction_));
+    send_media(mesh_, {&peer_}, 1s);
+  }
+  loss_percent = 20;
+  for (int step = 0; step < 240; ++step) {
+    primary_.send_channel_data(make_check("peer:own", ++transaction_));
+    send_media(mesh_, {&peer_}, 500ms);
+  }
+  EXPECT_FALSE(has_arrived(standby_, peer_check_));
+}
+
 TEST_F(TurnAccessCutTest, CutDuringAHoldIsNoAudioGap) {
   for (int step = 0; step < 5; ++step) {
     primary_.send_channel_data(make_check("peer:own", ++transaction_));
@@ -861,6 +914,21 @@ class TurnSharedRelayTest : public testing::TestWithParam<int> {
     }
   }
 
+  void cut_trunk() {
+    mesh_.link_filter = [&](const auto& datagram) {
+      return std::minmax(datagram.source, datagram.destination) !=
+             std::minmax(mesh_.get_address(1), mesh_.get_address(2));
+    };
+  }
+
+  // The media stays at relay 1, and the first client checks its pair at relay 2 once in check_interval.
+  void check_standby(Duration check_interval, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += check_interval) {
+      clients_[0][1]->send_channel_data(make_check("second:first", 1));
+      run_call(0, 0, check_interval);
+    }
+  }
+
   TurnMesh mesh_{"aa"};
   // By participant and relay.
   std::array<std::vector<TurnTestClient*>, 2> clients_;
@@ -920,29 +988,117 @@ TEST_P(TurnSharedRelayTest, FirstChecksAfterACrashReachThePeer) {
   }
 }
 
-// Each new instance takes the other for a muted caller.
-TEST_P(TurnSharedRelayTest, CrashIsExpectedToHaveNoStatusOfItsGap) {
+// Each new instance takes the other for a muted caller. TurnCallerMonitor writes the event.
+TEST_P(TurnSharedRelayTest, CrashIsExpectedToLeaveItsGapOutOfTheRecords) {
   mesh_.pause_relay(1, 1h);
   run_call(0, 0, 700ms);
   run_call(1, 1, 3s);
-  for (const auto& clients : clients_) EXPECT_GE(count_packets({clients[1]}), 148);
-  const LoadReport report = mesh_.get_relay(2).build_load_report();
-  report_expected_failure(std::ranges::all_of(report.status_changes,
-                                              [](const auto& change) { return change.reason == StatusReason::kNone; }),
-                          "K1048: two TURN clients that lose one relay get no event for their gap");
+  for (const auto& clients : clients_) {
+    EXPECT_GE(count_packets({clients[1]}), 148);
+    clients[1]->refresh_allocation(0);
+  }
+  report_expected_failure(
+      std::ranges::all_of(mesh_.get_relay(2).build_load_report().ended_calls,
+                          [](const auto& record) { return record.counts.longest_audio_gap_ms < 500; }),
+      "K1048: the incomplete records of two TURN clients that lose one relay lack their gap");
 }
 
 // The second client does not follow an offer, so the media stays at relay 1.
-TEST_P(TurnSharedRelayTest, PartitionIsExpectedToDegradeAClientWhosePeerDoesNotFollow) {
+TEST_P(TurnSharedRelayTest, PartitionDegradesNoClientWhosePeerDoesNotFollow) {
   clients_[1][1]->report_stream_end();
-  mesh_.link_filter = [&](const auto& datagram) {
-    return std::minmax(datagram.source, datagram.destination) !=
-           std::minmax(mesh_.get_address(1), mesh_.get_address(2));
+  cut_trunk();
+  run_call(0, 0, 1s);
+  check_standby(480ms, 7200ms);
+  mesh_.link_filter = [](const auto&) { return true; };
+  check_standby(480ms, 9600ms);
+  for (const auto& clients : clients_) {
+    EXPECT_EQ(count_packets({clients[0]}), 1040);
+    for (TurnTestClient* client : clients) client->refresh_allocation(0);
+  }
+  for (const RelayId relay : {1, 2}) {
+    const LoadReport report = mesh_.get_relay(relay).build_load_report();
+    EXPECT_TRUE(report.status_changes.empty()) << relay;
+    EXPECT_FALSE(report.ended_calls.empty()) << relay;
+    for (const CallQuality& record : report.ended_calls) {
+      EXPECT_EQ(record.counts.expected_packets, record.counts.on_time_packets) << relay;
+      EXPECT_LT(record.counts.longest_audio_gap_ms, 100) << relay;
+    }
+  }
+}
+
+// libwebrtc checks all pairs frequently once its selected one is silent. Relay 1 may still report to the control nodes.
+TEST_P(TurnSharedRelayTest, FrequentChecksShowTheOutageOfAClientWhosePeerDoesNotFollow) {
+  clients_[1][1]->report_stream_end();
+  mesh_.pause_relay(1, 1h);
+  run_call(0, 0, 1s);
+  check_standby(480ms, 1920ms);
+  check_standby(100ms, 1s);
+  EXPECT_THAT(mesh_.get_relay(2).build_load_report().status_changes,
+              testing::ElementsAre(testing::Field(&CallerStatusChange::reason, StatusReason::kPeerSilent)));
+}
+
+// The control nodes report the clients that a failed relay was the last to list.
+TEST_P(TurnSharedRelayTest, OnlyTheRelayThatGetsTheDataListsAClientDuringAPartition) {
+  const auto count_listings = [&](RelayId relay) {
+    return std::ranges::count_if(mesh_.get_relay(relay).build_load_report().active_calls,
+                                 [](const ActiveCall& call) { return call.turn_instance_id != 0; });
   };
-  run_call(0, 0, 4s);
-  EXPECT_GE(count_packets({clients_[0][0]}), 345);
-  report_expected_failure(mesh_.get_relay(2).get_status().degraded_caller_count > 0,
-                          "K1054: an isolated standby reports an outage of a TURN client that has none");
+  cut_trunk();
+  run_call(0, 0, 600ms);
+  run_call(1, 1, 2s);
+  for (const auto& clients : clients_) clients[1]->send_channel_data(ByteVector{0x80, 201, 0, 1, 0, 0, 0, 0});
+  run_call(0, 0, 1200ms);
+  count_listings(2);
+  check_standby(480ms, 4800ms);
+  EXPECT_GT(count_listings(1), 0);
+  EXPECT_EQ(count_listings(2), 0);
+  mesh_.pause_relay(1, 1h);
+  run_call(1, 1, 200ms);
+  EXPECT_EQ(count_listings(2), 2);
+}
+
+// Relay 2 gets the same packets as without the crash, until libwebrtc finds its pair silent after 2.5 s.
+TEST_P(TurnSharedRelayTest, CrashAfterAReturnDuringAPartitionIsExpectedToStartNoTakeover) {
+  cut_trunk();
+  run_call(0, 0, 600ms);
+  run_call(1, 1, 5s);
+  check_standby(480ms, 2400ms);
+  mesh_.pause_relay(1, 1h);
+  for (const auto& clients : clients_) clients[1]->deliveries.clear();
+  check_standby(480ms, 2400ms);
+  const auto is_offer = [](const auto& delivery) { return delivery.payload == make_check("first:second", 2); };
+  report_expected_failure(std::ranges::none_of(clients_[0][1]->deliveries, is_offer),
+                          "K1056: the crash of a relay that is cut off from the standby costs Chromium about 3.7 s");
+  run_call(1, 1, 1s);
+  for (const auto& clients : clients_) EXPECT_GE(count_packets({clients[1]}), 48);
+}
+
+// Relay 2 misses the first notice of the instance with which relay 1 reclaims the client.
+TEST_P(TurnSharedRelayTest, AudioOfTheOlderInstanceIsNoGapBeforeAReclaim) {
+  uint16_t sequence = 0;
+  const auto send_audio = [&](size_t relay_index, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms, ++sequence) {
+      for (const auto& clients : clients_) clients[relay_index]->send_channel_data(make_numbered_audio(sequence));
+      if (sequence % 25 == 0) clients_[0][relay_index ^ 1]->send_channel_data(make_check("second:first", 1));
+      mesh_.run_for(20ms);
+    }
+  };
+  send_audio(0, 1s);
+  cut_trunk();
+  send_audio(0, 600ms);
+  send_audio(1, 2s);
+  send_audio(0, 3s);
+  Instant reclaim_time = kNever;
+  mesh_.link_filter = [&](const auto& datagram) {
+    if (datagram.source != mesh_.get_address(1) || datagram.destination != mesh_.get_address(2)) return true;
+    if (reclaim_time == kNever && !mesh_.get_relay(1).build_load_report().ended_calls.empty())
+      reclaim_time = mesh_.get_time();
+    return reclaim_time == kNever || mesh_.get_time() - reclaim_time > 600ms;
+  };
+  send_audio(0, 10s);
+  const std::vector<CallQuality> records = mesh_.get_relay(2).build_load_report().ended_calls;
+  EXPECT_GE(records.size(), 2);
+  for (const CallQuality& record : records) EXPECT_LE(record.counts.longest_audio_gap_ms, 500);
 }
 
 TEST_P(TurnSharedRelayTest, RecordsHaveTheAudioBetweenAPausedRelayAndItsStandby) {
@@ -981,6 +1137,19 @@ TEST_F(TurnFailoverTest, SuccessorRepeatsItsStatusAfterALaterOneOfTheFormerRelay
               testing::ElementsAre(testing::Field(&CallerStatusChange::reason, StatusReason::kNone)));
 }
 
+// Like a relay of 0.3.0, the former one ends without asking for that.
+TEST_F(TurnFailoverTest, SuccessorRepeatsItsStatusOnceTheNoticesOfTheFormerRelayHaveStopped) {
+  mesh_.get_relay(1).begin_drain();
+  send_media(mesh_, {&primary_, &peer_}, 200ms);
+  expect_takeover();
+  send_media(mesh_, {&standby_, &peer_}, 500ms);
+  mesh_.pause_relay(1, 1h);
+  mesh_.get_relay(3).build_load_report();
+  send_media(mesh_, {&standby_, &peer_}, 15s);
+  EXPECT_THAT(mesh_.get_relay(3).build_load_report().status_changes,
+              testing::ElementsAre(testing::Field(&CallerStatusChange::reason, StatusReason::kNone)));
+}
+
 // Both relays serve during the cut, and libwebrtc can return to the old pair, which is still answered.
 TEST_P(TurnSharedRelayTest, ClientThatReturnsDuringAPartitionOfItsRelaysStaysThereWithoutLoss) {
   uint16_t sequence = 0;
@@ -994,10 +1163,7 @@ TEST_P(TurnSharedRelayTest, ClientThatReturnsDuringAPartitionOfItsRelaysStaysThe
     }
   };
   send_audio(0, 0, 1s);
-  mesh_.link_filter = [&](const auto& datagram) {
-    return std::minmax(datagram.source, datagram.destination) !=
-           std::minmax(mesh_.get_address(1), mesh_.get_address(2));
-  };
+  cut_trunk();
   send_audio(0, 0, 600ms);
   send_audio(1, 1, 5s);
   send_audio(0, GetParam() < 50 ? 0 : 1, 3s);
@@ -1311,15 +1477,30 @@ TEST_P(TurnSdkPeerTest, PeersCheckMovesTheClientToTheRelayOfItsIceRestart) {
   EXPECT_EQ(count_packets({&primary_, &successor}), 410);
 }
 
-TEST_P(TurnSdkPeerTest, QualityIsExpectedToLackAudioThatReachedNoRelay) {
+TEST_P(TurnSdkPeerTest, QualityHasTheAudioThatReachedNoRelay) {
   for (uint16_t sequence = 0; sequence < 100; ++sequence) {
     if (sequence < 40 || sequence >= 60) primary_.send_channel_data(make_numbered_audio(sequence));
     mesh_.run_for(20ms);
   }
   const ClientStatistics statistics = peer_.client->get_statistics();
-  const uint64_t missed_count = statistics.expected_packets[0] - statistics.delivered_packets[0];
-  EXPECT_LE(missed_count, 20);
-  report_expected_failure(missed_count < 20, "K960: an SDK's quality lacks what its TURN peer lost before the relay");
+  EXPECT_EQ(statistics.expected_packets[0] - statistics.delivered_packets[0], 20);
+  EXPECT_NEAR(statistics.longest_audio_gap / 1ms, 420, 10);
+  report_expected_failure(peer_.client->get_status() == CallStatus::kConnected,
+                          "K960: no status shows what a TURN client has lost before its relay");
+}
+
+TEST_P(TurnSdkPeerTest, DrainIsNoLossInTheQualityOfThePeer) {
+  const ClientStatistics before = peer_.client->get_statistics();
+  for (uint16_t sequence = 0; sequence < 400; ++sequence) {
+    if (sequence == 50) mesh_.get_relay(1).begin_drain();
+    (sequence < 70 ? primary_ : standby_).send_channel_data(make_numbered_audio(sequence));
+    mesh_.run_for(20ms);
+  }
+  mesh_.run_for(100ms);
+  const ClientStatistics statistics = peer_.client->get_statistics();
+  EXPECT_EQ(statistics.expected_packets[0] - before.expected_packets[0], 400);
+  EXPECT_EQ(statistics.delivered_packets[0] - before.delivered_packets[0], 400);
+  EXPECT_LT(statistics.longest_audio_gap, 200ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(PeerPrimaries, TurnSdkPeerTest, testing::Values(1, 2));
@@ -1389,22 +1570,61 @@ TEST_F(TurnDistantClientTest, QueueFromTheFirstCheckOnDiscardsNoPacketOfItsDownl
   EXPECT_GE(count_packets({&successor}), 49);
 }
 
-TEST(TurnVoiceCallTest, BurstOfChecksDisplacesNoRtcp) {
-  TurnMesh mesh("ab");
-  TurnTestClient& first = mesh.add_client(1, TurnMesh::make_credential(mesh.issue_ticket(5, 0, {1}, {2}, 24h, {128})));
-  TurnTestClient& second = mesh.add_client(2, TurnMesh::make_credential(mesh.issue_ticket(5, 1, {2}, {1}, 24h, {128})));
-  for (TurnTestClient* client : {&first, &second}) ASSERT_EQ(client->allocate_address(), kNone);
-  first.bind_channel(second.relayed_address);
-  second.bind_channel(first.relayed_address);
-  send_media(mesh, {&first, &second}, 1s);
-  for (uint8_t index = 0; index < 45; ++index) first.send_channel_data(encode_stun({.transaction_id = {index}}));
-  const ByteVector feedback{0x8f, 205, 0, 1, 0, 0, 0, 0};
-  for (int step = 0; step < 20; ++step) {
-    first.send_channel_data(feedback);
-    send_media(mesh, {&first}, 60ms);
+class TurnVoiceCallTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (TurnTestClient* client : {&first_, &second_}) ASSERT_EQ(client->allocate_address(), kNone);
+    first_.bind_channel(second_.relayed_address);
+    second_.bind_channel(first_.relayed_address);
+    send_media(mesh_, {&first_, &second_}, 1s);
   }
-  EXPECT_EQ(std::ranges::count(second.deliveries, feedback, &TurnTestClient::Delivery::payload), 20);
-  EXPECT_EQ(count_packets({&second}), 110);
+
+  // For 20 s, first_ sends each kind of payload once in its interval.
+  void send_payloads(Duration audio_interval, Duration feedback_interval, Duration record_interval) {
+    for (Duration elapsed{}; elapsed < 20s; elapsed += 10ms) {
+      if (elapsed % audio_interval == 0s)
+        first_.send_channel_data(make_rtp_packet(TurnMesh::kAudioType, get_number(mesh_.get_time())));
+      if (elapsed % feedback_interval == 0s) first_.send_channel_data(feedback_);
+      if (elapsed % record_interval == 0s) first_.send_channel_data(dtls_record_);
+      mesh_.run_for(10ms);
+    }
+    mesh_.run_for(100ms);
+  }
+
+  size_t count_payloads(const ByteVector& payload) const {
+    return std::ranges::count(second_.deliveries, payload, &TurnTestClient::Delivery::payload);
+  }
+
+  TurnMesh mesh_{"ab"};
+  TurnTestClient& first_ =
+      mesh_.add_client(1, TurnMesh::make_credential(mesh_.issue_ticket(5, 0, {1}, {2}, 24h, {128})));
+  TurnTestClient& second_ =
+      mesh_.add_client(2, TurnMesh::make_credential(mesh_.issue_ticket(5, 1, {2}, {1}, 24h, {128})));
+  const ByteVector feedback_{0x8f, 205, 0, 1, 0, 0, 0, 0};
+  const ByteVector dtls_record_ = ByteVector(80, 23);
+};
+
+TEST_F(TurnVoiceCallTest, BurstOfChecksDisplacesNoRtcp) {
+  for (uint8_t index = 0; index < 45; ++index) first_.send_channel_data(encode_stun({.transaction_id = {index}}));
+  for (int step = 0; step < 20; ++step) {
+    first_.send_channel_data(feedback_);
+    send_media(mesh_, {&first_}, 60ms);
+  }
+  EXPECT_EQ(std::ranges::count(second_.deliveries, feedback_, &TurnTestClient::Delivery::payload), 20);
+  EXPECT_EQ(count_packets({&second_}), 110);
+}
+
+TEST_F(TurnVoiceCallTest, RtcpDisplacesNoLightDataChannelBesideAHundredAudioPackets) {
+  send_payloads(10ms, 50ms, 200ms);
+  EXPECT_EQ(count_payloads(dtls_record_), 100);
+  EXPECT_GE(count_payloads(feedback_), 100);
+  EXPECT_EQ(count_packets({&second_}), 2050);
+}
+
+TEST_F(TurnVoiceCallTest, BusyDataChannelDisplacesNoRtcp) {
+  send_payloads(20ms, 50ms, 10ms);
+  EXPECT_EQ(count_payloads(feedback_), 400);
+  EXPECT_EQ(count_packets({&second_}), 1050);
 }
 
 // A client has allocated at both relays, and has sent nothing to its peer, an SDK.

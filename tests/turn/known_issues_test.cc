@@ -55,13 +55,14 @@ TEST(TurnKnownIssue, VideoStaysIncompleteAfterACut) {
   report_expected_failure(incomplete_duration > 500ms, "a TURN client's video freezes after the cut of a trunk");
 }
 
-TEST(TurnKnownIssue, PayloadAboveOneDatagramIsDropped) {
+TEST(TurnKnownIssue, PayloadAboveTheLimitOfTheMeshOrEmptyIsDropped) {
   TurnMesh mesh("ab");
   auto [first, second] = mesh.add_turn_call(5);
-  for (const size_t size : {1468, 1469}) first.send_channel_data(make_rtp_packet(TurnMesh::kVideoType, 1, size));
+  for (const size_t size : {1500, 1501}) first.send_channel_data(make_rtp_packet(TurnMesh::kVideoType, 1, size));
+  first.send_channel_data({});
   mesh.run_for(200ms);
   EXPECT_GE(second.deliveries.size(), 1);
-  report_expected_failure(second.deliveries.size() < 2, "a TURN payload of over 1,468 bytes is dropped");
+  report_expected_failure(second.deliveries.size() < 3, "a TURN payload that is empty or over 1,500 bytes is dropped");
 }
 
 }  // namespace

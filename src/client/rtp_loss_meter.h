@@ -1,5 +1,5 @@
-// Counts the audio that a TURN client has missed by the RTP sequence numbers. Unlike those of the mesh, they also show
-// what was lost before the peer's relay, or between two of the peer's instances.
+// Counts the missed audio of a TURN client by the RTP sequence numbers. Unlike those of the mesh, they also show what
+// was lost before that client's relay, or between two of its instances.
 #pragma once
 
 #include <array>

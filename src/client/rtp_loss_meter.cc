@@ -1,4 +1,4 @@
-#include "turn/rtp_loss_meter.h"
+#include "client/rtp_loss_meter.h"
 
 #include <algorithm>
 #include <utility>
@@ -105,7 +105,10 @@ void RtpLossMeter::finish_window(Instant now) {
 }
 
 void RtpLossMeter::raise_counts(ReceptionCounts& counts) const {
-  counts.expected_packets[0] = std::max(counts.expected_packets[0], counts.on_time_packets[0] + missed_count_);
+  const uint32_t confirmed_count =
+      std::max(counts.expected_packets[0] - counts.estimated_packets[0], counts.on_time_packets[0] + missed_count_);
+  counts.expected_packets[0] = std::max(counts.expected_packets[0], confirmed_count);
+  counts.estimated_packets[0] = counts.expected_packets[0] - confirmed_count;
   counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, longest_gap_ / 1ms);
   counts.bad_window_count = std::max(counts.bad_window_count, bad_window_count_);
 }
