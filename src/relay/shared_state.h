@@ -64,6 +64,8 @@ struct SharedState {
   Published<TrafficPolicy> policy;
   std::atomic<bool> is_drained_by_policy = false;
   std::atomic<bool> black_hole = false;
+  // The relay has several neighbours, and no usable trunk.
+  std::atomic<bool> is_isolated = false;
 
   // From the coordinator.
   Published<NeighbourViews> neighbours;

@@ -104,7 +104,9 @@ void TrunkTable::send_hello(LaneKey key, Dial& dial) {
         worker_.cpu.recovery.try_spend(worker_.now, CpuWork::kHello))
       parts_.connections.queue_datagram(path, dial.initiator->build_hello(worker_.now));
   };
-  const std::optional<uint8_t> other_port_index = choose_other_port(dial.hello_count++);
+  std::optional<uint8_t> other_port_index = choose_other_port(dial.hello_count++);
+  // The listening port itself may be blocked, also for callers. Trunks from other ports would hide that.
+  if (worker_.shared.is_isolated) other_port_index.reset();
   if (worker_.now < dial.current_path_timeout) {
     queue_hello(dial.current_path);
   } else {

@@ -119,6 +119,27 @@ TEST_F(LaneSessionTest, KeyRotationDoesNotLiftTheLimitOfATrunkThatShedsAudio) {
   EXPECT_LT(max_limit, kOriginalAudioLimit);
 }
 
+// Relay 3 is cut off from relay 1. The parameter is whether it keeps its trunk to relay 2.
+using BlockedPortTest = testing::TestWithParam<bool>;
+
+TEST_P(BlockedPortTest, OtherSourcePortsAreDialledOnlyIfTheListeningPortHasATrunk) {
+  MemoryMesh mesh({{}, {}, {}});
+  mesh.run_for(3s);
+  std::set<SocketAddress> blocked_addresses{mesh.get_address(1)};
+  if (!GetParam()) blocked_addresses.insert(mesh.get_address(2));
+  int other_port_count = 0;
+  mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+    if (datagram.source != mesh.get_address(3))
+      return datagram.destination != mesh.get_address(3) || !blocked_addresses.contains(datagram.source);
+    other_port_count += mesh.get_port_index() != 0;
+    return !blocked_addresses.contains(datagram.destination);
+  };
+  mesh.run_for(30s);
+  EXPECT_EQ(other_port_count > 0, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Neighbours, BlockedPortTest, testing::Bool());
+
 TEST(LaneDialTest, DialUsesASecretThatWasReloadedUnderTheSameId) {
   MemoryMesh mesh({{}, {}});
   mesh.restart_relay(2, {mesh.get_address(2).ip, 7001});
