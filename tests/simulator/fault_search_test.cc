@@ -9,6 +9,8 @@
 #include "lab/simulator/search/proof_oracle.h"
 #include "lab/simulator/search/scenario_generator.h"
 #include "lab/simulator/simulation.h"
+#include "support/expected_failure.h"
+#include "support/temporary_directory.h"
 
 namespace wovenline {
 namespace {
@@ -151,6 +153,34 @@ TEST(PromiseChecks, ExcuseAGapOnATraceOnlyNearItsOutages) {
   ExcuseCounts excuses;
   EXPECT_THAT(check_without_audio(event + ", outages_per_minute = 3 }", {}, &excuses), IsEmpty());
   EXPECT_GT(excuses.pathless_gap_count, 0);
+}
+
+// An event that gives both callers an uplink of 2.4 Mbit/s, which stalls for stall_ms in every period_ms.
+std::string make_stalling_trace_event(const TemporaryDirectory& directory, int stall_ms, int period_ms) {
+  std::string trace;
+  for (int time_ms = stall_ms; time_ms <= period_ms; time_ms += 5) trace += std::to_string(time_ms) + "\n";
+  return R"({ at_s = 0, action = "set_access", group = "main", trace = ")" +
+         directory.write_file("stalls.trace", trace).string() + "\" }";
+}
+
+// K1222.
+TEST(PromiseChecks, JudgeTheTimeBetweenShortStallsOfATrace) {
+  const TemporaryDirectory directory;
+  const std::string event = make_stalling_trace_event(directory, 150, 4000);
+  EXPECT_THAT(check_without_audio(event, {}), IsEmpty());
+  EXPECT_THAT(check_without_audio(event, {6s, 14s}), testing::Contains(Field(&BrokenPromise::kind, "audio_gap")));
+}
+
+TEST(PromiseChecks, ExcuseTheSettlingTimeAfterALongOutageOfATrace) {
+  const TemporaryDirectory directory;
+  EXPECT_THAT(check_without_audio(make_stalling_trace_event(directory, 1200, 6000), {6s, 14s}), IsEmpty());
+}
+
+// K1222.
+TEST(PromiseChecks, AreExpectedToExcuseATraceThatStallsEverySecond) {
+  const TemporaryDirectory directory;
+  report_expected_failure(check_without_audio(make_stalling_trace_event(directory, 150, 1000), {6s, 14s}).empty(),
+                          "a gap of 8 s is excused on a trace that stalls for 150 ms in every second");
 }
 
 TEST(PromiseChecks, CountTheGapsAndWindowsThatTheyExcuse) {

@@ -18,6 +18,8 @@ constexpr DataRate kControlRate = DataRate::from_kbit_s(200);
 constexpr double kControlPacketRate = 200;
 // A trace carries audio while each span of this length has room for kAudioFlowRate, so audio waits at most as long.
 constexpr Duration kMaxTraceDelay = 100ms;
+// A shorter outage of a trace leaves the caller's sessions and routes in place, so it needs no settling time.
+constexpr Duration kMinOutageForSettling = 1s;
 // The smallest MTU that the product supports: that which every IPv4 host must accept.
 constexpr uint32_t kMinSupportedMtu = 576;
 // A relay that had too little CPU restores its calls within this time.
@@ -112,12 +114,15 @@ void PathOracle::remove_trace_outages(const Endpoint& caller, std::vector<TimeSp
       if (!conditions.trace) continue;
       const Duration offset = get_trace_offset(scenario_.seed, caller, conditions);
       const auto get_time = [&](int64_t index) { return conditions.trace->get_opportunity_time(index) - offset; };
+      TimeSpan outage{epoch.start, epoch.start};
       for (int64_t index = conditions.trace->find_opportunity(epoch.start + offset) - needed_count;
            get_time(index) < epoch.end; ++index) {
         const TimeSpan wait{get_time(index), get_time(index + needed_count)};
         if (wait.get_length() <= kMaxTraceDelay) continue;
-        const TimeSpan outage = wait.intersect_with(epoch);
-        subtract_span(spans, {outage.start, outage.end + kSettlingTime});
+        // Overlapping waits are one outage.
+        outage = {wait.start <= outage.end ? outage.start : wait.start, std::min(wait.end, epoch.end)};
+        const Duration settling_time = outage.get_length() >= kMinOutageForSettling ? kSettlingTime : 0s;
+        subtract_span(spans, {outage.start, outage.end + settling_time});
       }
     }
   }

@@ -27,7 +27,7 @@ class PathOracle {
  private:
   bool has_path(CallerIndex sender, const PathRequirement& requirement, const TimeSpan& span);
   // Removes from spans each time at which a trace of caller's link is too slow for audio, and the kSettlingTime after
-  // it.
+  // a long outage.
   void remove_trace_outages(const Endpoint& caller, std::vector<TimeSpan>& spans);
   bool is_relay_working(RelayIndex relay, const TimeSpan& span) const;
   // The largest cost at any of times; nullopt if the hop fails requirement at one of them.
