@@ -12,17 +12,25 @@ WARMUP_MS = 15_000
 
 
 def model_audio(packets):
-    """packets holds (send time, latency or None) in ms. Returns the concealed percentage and the mean delay."""
+    """packets holds (send time, latency or None) in ms. Returns the concealed percentage and each packet's delay."""
     delay = statistics.median(latency for _, latency in packets if latency) + 40
-    peaks, delays, concealed_count = [], [], 0
+    peaks, delays = [], []
     for start in range(0, len(packets), 25):
         latencies = [latency for _, latency in packets[start:start + 25]]
-        concealed_count += sum(latency is None or latency > delay for latency in latencies)
-        delays.append(delay)
+        delays += [delay] * len(latencies)
         if any(latencies):
             peaks = peaks[-59:] + [max(filter(None, latencies))]
             delay = (sorted(peaks)[len(peaks) * 95 // 100] // 20 + 1) * 20
-    return 100 * concealed_count / len(packets), statistics.fmean(delays)
+    concealed_count = delay = 0
+    for index, (send_time, latency) in enumerate(packets):
+        delay = max(delay - 5, delays[index])
+        if latency is None or any(other is not None and time + max(other, delay) < send_time + latency
+                                  for time, other in packets[index + 1:index + 21]):
+            concealed_count += 1
+        elif latency > delay:
+            concealed_count += (latency - delay) / 20
+            delay = latency
+    return 100 * concealed_count / len(packets), delays
 
 
 def model_frozen_ms(render_times):
@@ -39,6 +47,7 @@ def model_softphone(path, duration_ms):
     start_ms = next(row[1] / 1000 - 20 * row[3] for row in rows if row[0] == 0)
     latencies = {row[3]: (row[2] - row[1]) / 1000 for row in rows if row[0] == 0}
     audio = [(20 * number, latencies.get(number)) for number in range(WARMUP_MS // 20, max(latencies))]
+    concealed_percent, delays = model_audio(audio)
     frames = {}
     for row in rows:
         if row[0] == 1:
@@ -47,15 +56,19 @@ def model_softphone(path, duration_ms):
     for number, packets in sorted(frames.items()):
         if 0 in packets and len(packets) == packets[0][5] and (number == next_number or packets[0][6] % 2 == 0):
             next_number = number + 1
-            if (time_ms := max(row[2] for row in packets.values()) / 1000) > render_times[0]:
+            send_ms = packets[0][1] / 1000
+            due_ms = send_ms + delays[min(max(int((send_ms - render_times[0]) // 20), 0), len(delays) - 1)]
+            if (time_ms := max(due_ms, *(row[2] / 1000 for row in packets.values()))) > render_times[0]:
                 render_times.append(max(time_ms, render_times[-1]))
-    return *model_audio(audio), 100 * model_frozen_ms(render_times + [render_times[0] + duration_ms]) / duration_ms
+    frozen_ms = model_frozen_ms(render_times + [render_times[0] + duration_ms])
+    return concealed_percent, statistics.fmean(delays), 100 * frozen_ms / duration_ms
 
 
 def model_browser(send_times, arrival_times, duration_ms):
     packets = [(1000 * time, 1000 * (arrival_times[key] - time) if key in arrival_times else None)
                for key, time in send_times.items()]
-    return model_audio(packets[-duration_ms // 20:-25])
+    concealed_percent, delays = model_audio(packets[-duration_ms // 20:-25])
+    return concealed_percent, statistics.fmean(delays)
 
 
 def format_means(*pairs):

@@ -25,4 +25,4 @@ independent check is Chromium's NetEq. The machine was busy: a sleeping thread w
   freeze. A real player holds video for the audio's delay, which hides it.
 
 The definitions stay, because scenarios bound them, and their concealed and frozen shares err on the strict side. Before paying bytes to lower
-`frozen_percent` on a long path, look at `decodable_frame_percent`.
+`frozen_percent` on a long path, look at `decodable_frame_percent`. [K1220](bugs/K1220-reports-overstate-concealment-and-freezes.md) has since added two fields that model a real player, and the script now repeats those.

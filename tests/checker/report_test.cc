@@ -91,6 +91,27 @@ TEST(ReportTest, PlayoutFieldsCountLostAudioAndFrozenVideo) {
   EXPECT_NEAR(video["frozen_percent"], 100 - video["decodable_frame_percent"].get<double>() + 100.0 / 1230, 0.01);
 }
 
+// K1220. The playout delay is 80 ms, so the player waits 100 ms for the first batch, and none for the second.
+TEST(ReportTest, LateBatchesConcealOnlyTheTimeThatThePlayerWaits) {
+  const Json report = ScriptedRun().play_media([](ScriptedPacket& packet) {
+    for (const auto& [start_time, length] : {std::pair(6000ms, 140ms), std::pair(6140ms, 80ms)}) {
+      if (packet.is_audio_of_first_flow(start_time, start_time + length))
+        packet.latency += (start_time + length - packet.send_time - 1us) / 20ms * 20ms;
+    }
+  });
+  EXPECT_EQ(report["audio"]["concealed_percent"], 100.0 * 7 / (4 * 1025));
+  EXPECT_EQ(report["audio"]["concealed_time_percent"], 100.0 * 5 / (4 * 1025));
+}
+
+// K1220.
+TEST(ReportTest, AudioDelayHidesLateFramesFromASynchronizedPlayer) {
+  const Json report = ScriptedRun().play_media([](ScriptedPacket& packet) {
+    if (packet.layer == Layer::kAudio || (packet.send_time >= 6s && packet.send_time < 6100ms)) packet.latency = 260ms;
+  });
+  EXPECT_GT(report["video0"]["frozen_percent"], 0);
+  EXPECT_EQ(report["video0"]["synchronized_frozen_percent"], 0);
+}
+
 TEST(ReportTest, FinalPartialWindowIsDroppedButItsGapCounts) {
   const Json report = ScriptedRun().play_media(make_audio_outage(20s, 30s));
   EXPECT_EQ(report["audio"]["bad_window_percent"], 0);

@@ -296,7 +296,7 @@ function addBreakdown() {
   addSection("Groups and windows", createTable(["Scope", ...LAYERS.map((layer) => `${layer} on time`), "Bad windows", "Longest gap", "Concealed", "video0 frozen", "Moves per flow"],
     scopes.map(([name, fields]) => [name, ...LAYERS.map((layer) => formatNumber(fields[layer].on_time_percent, "%")),
       formatNumber(fields.audio.bad_window_percent, "%"), formatNumber(fields.audio.max_gap_ms, " ms"),
-      formatNumber(fields.audio.concealed_percent, "%"), formatNumber(fields.video0.frozen_percent, "%"), formatNumber(fields.routing.moves_per_flow)])));
+      formatNumber(fields.audio.concealed_time_percent, "%"), formatNumber(fields.video0.synchronized_frozen_percent, "%"), formatNumber(fields.routing.moves_per_flow)])));
 }
 
 function addWorstFlows() {

@@ -42,8 +42,8 @@ std::string format_media(const Json& report) {
   }
   return text + fmt::format("  playout  {} ms above the shortest path, {}% of audio concealed, {}% of video0 frozen\n",
                             format_field(report, "/audio/playout_excess_p50_ms"),
-                            format_field(report, "/audio/concealed_percent"),
-                            format_field(report, "/video0/frozen_percent"));
+                            format_field(report, "/audio/concealed_time_percent"),
+                            format_field(report, "/video0/synchronized_frozen_percent"));
 }
 
 }  // namespace
