@@ -89,6 +89,13 @@ INSTANTIATE_TEST_SUITE_P(
         std::tuple("tests/known_issues/rare_scenarios/region_loss_on_long_lossy_path.toml", 16, 10),
         std::tuple("tests/known_issues/rare_scenarios/remote_video_calls_share_a_narrowed_link.toml", 5, 20),
         std::tuple("tests/known_issues/rare_scenarios/jitter_hides_the_one_fast_trunk.toml", 1, 60),
+        std::tuple("tests/simulated_system/failover_scenarios/"
+                   "new_call_without_a_relay_in_its_region_knows_further_relays_at_once.toml",
+                   730007, 10),
+        std::tuple("tests/simulated_system/failover_scenarios/narrow_trunk_with_a_lossy_link_to_the_only_standby.toml",
+                   730005, 13),
+        std::tuple("tests/simulated_system/failover_scenarios/shed_video_does_not_delay_the_recovery_from_a_cut.toml",
+                   730002, 10),
         std::tuple(
             "tests/simulated_system/failover_scenarios/move_from_a_lossy_path_to_a_narrow_one_loses_no_audio.toml", 19,
             150)),

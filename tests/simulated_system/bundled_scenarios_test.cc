@@ -96,6 +96,13 @@ TEST(FaultSearch, FirstSeedsWithClockOrCpuFaultsBreakNoPromise) {
   }
 }
 
+TEST(FaultSearch, FirstSeedsWithManyWorkersBreakNoPromise) {
+  const TemporaryDirectory directory;
+  const FaultSearchOptions options{1, 4, kThreadCount, directory.get_path(), ClockFaultKind::kNone, false, true};
+  std::ostringstream output;
+  EXPECT_EQ(run_fault_search(options, output), 0) << output.str();
+}
+
 TEST(FaultSearch, FirstSeedsBreakNoPromise) {
   const TemporaryDirectory directory;
   std::ostringstream output;
