@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/audio_loss_window.h"
+#include "flow/rtp_stream_table.h"
 #include "wire/ticket.h"
 #include "wire/turn_framing.h"
 
@@ -19,6 +20,8 @@ constexpr Duration kMaxAudioInterval = 120ms;
 constexpr Duration kMinAudioInterval = Duration{1s} / kMaxAudioPacketsPerSecond;
 constexpr uint32_t kMaxLossPercent = 2;
 
+uint32_t read_timestamp(Bytes packet) { return __builtin_bswap32(ByteReader(packet.subspan(4)).read<uint32_t>()); }
+
 }  // namespace
 
 RtpLossMeter::RtpStream& RtpLossMeter::find_or_add_stream(uint32_t ssrc) {
@@ -29,40 +32,56 @@ RtpLossMeter::RtpStream& RtpLossMeter::find_or_add_stream(uint32_t ssrc) {
 void RtpLossMeter::record_delivery(Instant now, Bytes packet) {
   discard_time_ = kNever;
   if (packet.size() < kRtpHeaderSize) return;
-  if (now - window_start_time_ >= kLossWindowDuration) finish_window(now);
-  ++window_delivered_count_;
   RtpStream& stream = find_or_add_stream(ByteReader(packet.subspan(8)).read<uint32_t>());
   const uint16_t sequence = read_big_endian_16(packet, 2);
   if (first_delivery_time_ == kNever) {
     first_delivery_ = {stream.ssrc, sequence};
     first_delivery_time_ = now;
+    window_end_time_ = now + kLossWindowDuration;
   }
   const int advance = static_cast<int16_t>(sequence - stream.sequence);
-  if (advance <= 0 && advance > -kMaskSize) {
-    const uint64_t bit = uint64_t{1} << -advance;
-    if ((stream.missing_mask & bit) == 0) return;
+  const bool is_reordered = advance <= 0 && advance > -kMaskSize;
+  Gap gap;
+  if (!is_reordered) {
+    gap = stream.advance_to(now, packet);
+  } else if (const uint64_t bit = uint64_t{1} << -advance; (stream.missing_mask & bit) != 0 &&
+                                                           stream.missed_count > 0 &&
+                                                           !(stream.has_padding && has_rtp_padding(packet))) {
     stream.missing_mask &= ~bit;
+    --stream.missed_count;
     --missed_count_;
     if (window_missed_count_ > 0) --window_missed_count_;
-    return;
   }
-  const std::optional<Gap> gap = stream.find_gap(now, sequence);
-  stream.advance_time = now;
-  stream.sequence = sequence;
-  if (std::exchange(stream.is_gap_excused, false) && gap) {
-    stream.missing_mask = 0;
-    return;
+  missed_count_ += gap.missed_count;
+  longest_gap_ = std::max(longest_gap_, gap.duration);
+  advance_windows(now, gap);
+  ++window_delivered_count_;
+}
+
+RtpLossMeter::Gap RtpLossMeter::RtpStream::advance_to(Instant now, Bytes packet) {
+  const uint16_t next_sequence = read_big_endian_16(packet, 2);
+  std::optional<Gap> gap = find_gap(now, next_sequence);
+  const int advance = static_cast<int16_t>(next_sequence - std::exchange(sequence, next_sequence));
+  const uint32_t step = read_timestamp(packet) - std::exchange(timestamp, read_timestamp(packet));
+  advance_time = now;
+  if (advance == 1 && step > 0) timestamp_step = std::min(timestamp_step, step);
+  has_padding |= step == 0 && has_rtp_padding(packet);
+  if (!gap) successive_count = advance == 1 ? successive_count + 1 : 0;
+  if (std::exchange(is_gap_excused, false) || !gap) {
+    missing_mask = 0;
+    return {};
   }
-  if (!gap) {
-    stream.successive_count = advance == 1 ? stream.successive_count + 1 : 0;
-    stream.missing_mask = 0;
-    return;
+  // Padding has sequence numbers too, and repeats the timestamp of the last audio.
+  if (has_padding && timestamp_step != UINT32_MAX) {
+    const uint32_t frame_count = step / timestamp_step;
+    gap->missed_count =
+        std::min(gap->missed_count, frame_count - (frame_count > 0 && !has_rtp_padding(packet) ? 1 : 0));
   }
-  stream.missing_mask =
-      advance < kMaskSize ? stream.missing_mask << advance | ((uint64_t{1} << advance) - 2) : ~uint64_t{1};
-  missed_count_ += gap->missed_count;
-  window_missed_count_ += gap->missed_count;
-  longest_gap_ = std::max(longest_gap_, gap->duration);
+  missing_mask = advance < kMaskSize ? missing_mask << advance : 0;
+  if (gap->missed_count == 0) return {};
+  missing_mask |= advance < kMaskSize ? (uint64_t{1} << advance) - 2 : ~uint64_t{1};
+  missed_count += gap->missed_count;
+  return *gap;
 }
 
 std::optional<RtpLossMeter::Gap> RtpLossMeter::RtpStream::find_gap(Instant time, uint16_t next_sequence) const {
@@ -98,10 +117,19 @@ bool RtpLossMeter::is_window_bad() const {
   return 100 * window_missed_count_ > kMaxLossPercent * (window_delivered_count_ + window_missed_count_);
 }
 
-void RtpLossMeter::finish_window(Instant now) {
-  bad_window_count_ += is_window_bad() ? 1 : 0;
-  window_start_time_ = now;
-  window_delivered_count_ = window_missed_count_ = 0;
+void RtpLossMeter::advance_windows(Instant now, Gap gap) {
+  while (window_end_time_ <= now) {
+    const Duration overlap = std::max(gap.duration - (now - window_end_time_), Duration{});
+    const auto missed_count = static_cast<uint32_t>(overlap > 0us ? gap.missed_count * overlap / gap.duration : 0);
+    gap = {gap.missed_count - missed_count, gap.duration - overlap};
+    window_missed_count_ += missed_count;
+    bad_window_count_ += is_window_bad() ? 1 : 0;
+    window_delivered_count_ = window_missed_count_ = 0;
+    // The windows of a pause before the gap are empty.
+    const int64_t empty_count = (now - gap.duration - window_end_time_) / kLossWindowDuration;
+    window_end_time_ += (1 + empty_count) * kLossWindowDuration;
+  }
+  window_missed_count_ += gap.missed_count;
 }
 
 void RtpLossMeter::raise_counts(ReceptionCounts& counts) const {

@@ -46,16 +46,25 @@ class RtpLossMeter {
     uint16_t sequence = 0;
     uint16_t successive_count = 0;
     bool is_gap_excused = false;
-    // Bit i is set if the packet i before sequence counts as missed.
+    // It has had packets with only padding.
+    bool has_padding = false;
+    uint32_t missed_count = 0;
+    uint32_t timestamp = 0;
+    // The least between two successive packets, if any has advanced it.
+    uint32_t timestamp_step = UINT32_MAX;
+    // Bit i is set if the packet i before sequence may be one of missed_count.
     uint64_t missing_mask = 0;
     Instant advance_time = kDistantPast;
 
     // nullopt unless a packet with next_sequence at time continues this stream.
     std::optional<Gap> find_gap(Instant time, uint16_t next_sequence) const;
+    // packet is the newest. Returns the audio that is missing before it.
+    Gap advance_to(Instant now, Bytes packet);
   };
 
   RtpStream& find_or_add_stream(uint32_t ssrc);
-  void finish_window(Instant now);
+  // Spreads gap, which ends at now, over its windows.
+  void advance_windows(Instant now, Gap gap);
   bool is_window_bad() const;
 
   // A further stream replaces the one that has been silent for longest.
@@ -66,7 +75,7 @@ class RtpLossMeter {
   Duration longest_gap_{};
   // Of the first discard since the last delivery.
   Instant discard_time_ = kNever;
-  Instant window_start_time_ = kDistantPast;
+  Instant window_end_time_ = kNever;
   uint32_t window_delivered_count_ = 0;
   uint32_t window_missed_count_ = 0;
   uint32_t bad_window_count_ = 0;

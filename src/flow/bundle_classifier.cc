@@ -17,6 +17,8 @@ constexpr Duration kMaxDtlsBacklog = 400ms;
 // A voice call has little RTCP, and no other layer for it. The checks and the handshake of its start must leave it
 // room.
 constexpr Duration kMaxVoiceRtcpBacklog = 550ms;
+// Under loss, libwebrtc's bandwidth estimation pads an audio stream beyond any admitted rate.
+constexpr Duration kMaxPaddingBacklog = 500ms;
 // RTCP could keep the backlog above kMaxDtlsBacklog for good. In a voice call DTLS may then still use this share of the
 // time, which is about what audio of 100 packets a second leaves.
 constexpr int kReservedDtlsPercent = 8;
@@ -41,7 +43,10 @@ bool BundleClassifier::has_reserved_room(Instant now) const {
 }
 
 bool BundleClassifier::is_audio(Instant now, Bytes datagram, bool admits_video) {
-  if (is_rtp(datagram)) return streams_.classify_packet(now, datagram);
+  if (is_rtp(datagram)) {
+    const bool is_excess = audio_busy_time_ - now >= kMaxPaddingBacklog && streams_.is_only_padding(datagram);
+    return streams_.classify_packet(now, datagram) && !is_excess;
+  }
   const Duration max_rtcp_backlog = admits_video ? kMaxRtcpBacklog : kMaxVoiceRtcpBacklog;
   return is_stun(datagram) || audio_busy_time_ - now < (is_dtls(datagram) ? kMaxDtlsBacklog : max_rtcp_backlog);
 }

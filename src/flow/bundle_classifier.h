@@ -18,8 +18,8 @@ class BundleClassifier {
   explicit BundleClassifier(const PayloadTypeSet& audio_payload_types) : streams_(audio_payload_types) {}
 
   // RTP is audio or video0 by its stream. The session depends on the rest, so that travels with audio, which is
-  // shed last, as far as audio leaves room. audio_kbit_s is the admitted rate, or 0 if it is unknown.
-  // Unless admits_video, whatever is not audio will be dropped.
+  // shed last, as far as audio leaves room. So does the padding of audio. audio_kbit_s is the admitted rate, or 0 if it
+  // is unknown. Unless admits_video, whatever is not audio will be dropped.
   Layer select_layer(Instant now, Bytes datagram, uint32_t audio_kbit_s, bool admits_video = true);
 
  private:

@@ -50,6 +50,15 @@ bool RtpStreamTable::classify_packet(Instant now, Bytes packet) {
   return stream.is_audio || (packet.size() <= kMaxEventSize && std::ranges::any_of(streams_, is_audio_of_source));
 }
 
+bool RtpStreamTable::is_only_padding(Bytes packet) const {
+  if (!has_rtp_padding(packet) || packet.size() < kRtpHeaderSize) return false;
+  ByteReader reader(packet.subspan(4));
+  const uint32_t timestamp = __builtin_bswap32(reader.read<uint32_t>());
+  const auto ssrc = reader.read<uint32_t>();
+  return std::ranges::any_of(
+      streams_, [&](const RtpStream& stream) { return stream.ssrc == ssrc && stream.timestamp == timestamp; });
+}
+
 RtpStreamTable::RtpStream& RtpStreamTable::find_or_add_stream(uint32_t ssrc, unsigned payload_type) {
   for (RtpStream& stream : streams_) {
     if (stream.ssrc == ssrc && stream.payload_type == payload_type) return stream;

@@ -11,6 +11,7 @@
 namespace wovenline {
 
 constexpr unsigned get_payload_type(Bytes datagram) { return datagram[1] & 0x7f; }
+constexpr bool has_rtp_padding(Bytes packet) { return (packet[0] & 0x20) != 0; }
 
 class RtpStreamTable {
  public:
@@ -18,6 +19,8 @@ class RtpStreamTable {
 
   // Returns whether packet, which is RTP and has at least two bytes, is audio.
   bool classify_packet(Instant now, Bytes packet);
+  // Whether that packet, before classify_packet, has only padding: it repeats the timestamp of its stream.
+  bool is_only_padding(Bytes packet) const;
 
  private:
   // What the steps of a stream's timestamps have shown. Video has a clock of 90 kHz, and audio one of at most 48 kHz.

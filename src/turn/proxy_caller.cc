@@ -264,7 +264,7 @@ void ProxyCaller::send_payload(Instant arrival_time, Bytes payload) {
   if (!follows_video && classifier_.select_layer(now, payload, rates_kbit_s[0], rates_kbit_s[1] > 0) == Layer::kAudio) {
     audio_time_ = now;
     seal_and_send(arrival_time, Stream::kAudio, payload);
-  } else if (is_video_declined(payload)) {
+  } else if (is_video_declined(payload) || (rates_kbit_s[1] == 0 && is_rtp(payload) && has_rtp_padding(payload))) {
     return;
   } else if (shaper_.can_send(now)) {
     seal_and_send(arrival_time, Stream::kVideo0, payload);

@@ -398,6 +398,17 @@ TEST_F(TurnAccessCutTest, PeersRecordHasTheAudioThatReachedNoRelay) {
   EXPECT_EQ(counts.bad_window_count, 1);
 }
 
+TEST_F(TurnFailoverTest, EachWindowOfALongGapOfRtpSequenceNumbersIsBad) {
+  for (uint16_t sequence = 0; sequence < 1200; ++sequence) {
+    // From 7 to 19 s after the call's first audio.
+    if (sequence < 200 || sequence >= 800) primary_.send_channel_data(make_numbered_audio(sequence));
+    if (sequence % 100 == 0) primary_.send_channel_data(make_check("peer:own", ++transaction_));
+    send_media(mesh_, {&peer_}, 20ms);
+  }
+  ASSERT_EQ(peer_.refresh_allocation(0), kNone);
+  EXPECT_EQ(take_sessions(2).at(0).counts.bad_window_count, 3);
+}
+
 TEST_F(TurnFailoverTest, NeitherReorderingNorAPauseNorAJumpOfRtpSequenceNumbersIsALoss) {
   const auto send_audio = [&](std::initializer_list<uint16_t> sequences) {
     for (const uint16_t sequence : sequences) {
@@ -1619,6 +1630,33 @@ TEST_F(TurnVoiceCallTest, RtcpDisplacesNoLightDataChannelBesideAHundredAudioPack
   EXPECT_EQ(count_payloads(dtls_record_), 100);
   EXPECT_GE(count_payloads(feedback_), 100);
   EXPECT_EQ(count_packets({&second_}), 2050);
+}
+
+// The client's link loses three packets of audio.
+TEST_F(TurnVoiceCallTest, PaddingDisplacesNoAudioAndIsNoLoss) {
+  uint16_t sequence = 0;
+  const auto make_packet = [&](uint32_t frame_index) {
+    ByteVector packet = make_numbered_audio(++sequence);
+    ByteWriter(MutableBytes(packet).subspan(4)).write<uint32_t>(__builtin_bswap32(960 * frame_index));
+    return packet;
+  };
+  second_.deliveries.clear();
+  for (uint32_t frame_index = 0; frame_index < 1000; ++frame_index) {
+    const ByteVector audio = make_packet(frame_index);
+    if (frame_index % 300 != 299) first_.send_channel_data(audio);
+    mesh_.run_for(20ms);
+    for (int index = 0; index < (frame_index < 20 ? 0 : 3); ++index) {
+      ByteVector padding = make_packet(frame_index);
+      padding[0] |= 0x20;
+      first_.send_channel_data(padding);
+    }
+  }
+  mesh_.run_for(100ms);
+  EXPECT_EQ(std::ranges::count_if(second_.deliveries, [](const auto& entry) { return entry.payload[0] == 0x80; }), 997);
+  ASSERT_EQ(second_.refresh_allocation(0), kNone);
+  const ReceptionCounts counts = mesh_.get_relay(2).build_load_report().ended_calls.at(0).counts;
+  EXPECT_EQ(counts.expected_packets[0] - counts.on_time_packets[0], 3);
+  EXPECT_EQ(counts.expected_packets[1], 0);
 }
 
 TEST_F(TurnVoiceCallTest, BusyDataChannelDisplacesNoRtcp) {
