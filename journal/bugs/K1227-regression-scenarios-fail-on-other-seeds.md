@@ -10,6 +10,10 @@
 | `shed_video_does_not_delay_the_recovery_from_a_cut` | 730002 | 61 of 75 audio packets from 7 to 8.5 s | 1 |
 | `single_trunk_cap` | 730011 | A window at 95.6% | 2 |
 | `region_loss_beside_a_late_standby` | 730005 | A bound of `[expect]` | 1 |
+| `sibling_trunk_bypasses_a_narrowed_trunk` | 730012, 730020 | A bound of `[expect]` | 4 |
+| `unconfirmed_copies_end_early_behind_a_shedding_trunk` | 730004 | A bound of `[expect]` | 6 |
+
+Six other scenarios of that sweep now pass all 20 seeds. The rest were not played again.
 
 **Cause.** None was traced, and no fix was tried.
 
