@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kPairTimeout = 3s;
 // A client that sends media, or is connecting, has used its allocation within this time.
 constexpr Duration kIdleAllocationTime = 1s;
+// RFC 7675 sends a consent check at least every 6 s.
+constexpr Duration kMaxConsentInterval = 6500ms;
 // The client has selected the pair of a takeover by then.
 constexpr Duration kReturnDelay = 500ms;
 // The client checks other pairs once its own has been silent for 2.5 s, and both agents stop sending after 5 s without
@@ -218,13 +220,21 @@ void IcePairSelector::record_response(const IcePair& pair) {
 
 // A client that is not steered selects its own pair, and may release the others.
 void IcePairSelector::change_sending_pair(const IcePair& pair) {
-  sending_pair_ = pair;
-  if (is_steered_) return;
-  data_pair_ = pair;
+  if (is_steered_) {
+    sending_pair_ = pair;
+    return;
+  }
   if (Generation* generation = find_generation(allocations_[pair.allocation->relayed_address.port].username)) {
     generation->pair = pair;
     generation->has_data = true;
+    // The participant has opened another connection, and this one sends until its consent has expired.
+    const auto is_in_use = [&](const Generation& newer) {
+      return newer.has_data &&
+             pair.allocation->payload_time - newer.pair.allocation->payload_time < kMaxConsentInterval;
+    };
+    if (std::any_of(generation + 1, generations_.data() + generations_.size(), is_in_use)) return;
   }
+  sending_pair_ = data_pair_ = pair;
 }
 
 void IcePairSelector::remove_allocation(const TurnAllocation& allocation) {

@@ -1379,6 +1379,20 @@ TEST_F(TurnUnsteeredClientTest, NewConnectionAtARelayThatTheOldCredentialLacksIs
   EXPECT_LT(report.ended_calls.at(0).counts.longest_audio_gap_ms, 200);
 }
 
+TEST_F(TurnUnsteeredClientTest, NewerConnectionGetsAllMediaUntilItFallsSilent) {
+  TurnTestClient& successor = mesh_.add_client(1, credential_);
+  ASSERT_EQ(successor.allocate_address(), kNone);
+  ASSERT_EQ(successor.bind_channel(peer_.relayed_address), kNone);
+  successor.send_channel_data(encode_stun({.username = "peer2:own2"}));
+  send_media(mesh_, {&successor, &primary_}, 100ms);
+  send_media(mesh_, {&successor, &primary_, &peer_}, 2s);
+  EXPECT_EQ(count_packets({&successor}), 100);
+  send_media(mesh_, {&primary_, &peer_}, 7s);
+  primary_.deliveries.clear();
+  send_media(mesh_, {&primary_, &peer_}, 1s);
+  EXPECT_EQ(count_packets({&primary_}), 50);
+}
+
 TEST_F(TurnUnsteeredClientTest, NeedsAnIceRestartAfterACrash) {
   mesh_.pause_relay(1, 1h);
   send_media(mesh_, {&peer_}, 1s);
