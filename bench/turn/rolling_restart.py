@@ -206,6 +206,29 @@ def list_session_spans(participant: Any) -> list[tuple[float, float]]:
     return spans
 
 
+def check_completeness(participant: Any, received: Delivery, call: Any) -> list[str]:
+    """Only a relay's stop before the client has moved may leave quality incomplete. A drained relay reports all that it
+    has delivered, so the sessions then lack only the outage."""
+    is_complete, problems = participant["quality"]["is_complete"], []
+    end_times = [parse_time(session["start_time"]) + session["duration_s"] for session in participant["sessions"]
+                 if session["end"] == "lost"]
+    if end_times and is_complete:
+        problems.append("quality is complete despite a lost session")
+    if not call["is_drained"]:
+        return problems
+    if not end_times and not is_complete:
+        problems.append("quality is incomplete without a lost session")
+    outages = received.list_gaps(MIN_OUTAGE_S)
+    if not all(any(start - STATUS_LEAD_S <= time_s <= end for start, end in outages) for time_s in end_times):
+        problems.append("a session is lost without an outage")
+    spans = list_session_spans(participant)
+    uncovered_count = sum(not any(start - STATUS_LEAD_S <= time_s <= end + STATUS_LEAD_S for start, end in spans)
+                          for time_s in received.audio_times)
+    if uncovered_count > 0:
+        problems.append(f"{uncovered_count} audio packets arrived outside all sessions")
+    return problems
+
+
 def check_record(record: Any, index: int, received: Delivery, call: Any) -> list[str]:
     """A record need not count the time between a relay's stop and the reconnection, but must then be incomplete. Nor
     does it count the set-up of new peer connections."""
@@ -213,11 +236,8 @@ def check_record(record: Any, index: int, received: Delivery, call: Any) -> list
     quality, spans = participant["quality"], list_session_spans(participant)
     if quality is None:
         return ["no quality"]
-    problems = []
-    has_lost_session = any(session["end"] == "lost" for session in participant["sessions"])
-    if has_lost_session and quality["is_complete"]:
-        problems.append("quality is complete despite a lost session")
-    if call["has_standby"] and call["is_drained"] and not (quality["is_complete"] and record["is_complete"]):
+    problems = check_completeness(participant, received, call)
+    if call["is_drained"] and not (record["is_complete"] and (quality["is_complete"] or not call["has_standby"])):
         problems.append("the record is incomplete")
     gaps = received.list_gaps(0.1)
     outage_count = len(received.list_gaps(MIN_OUTAGE_S))
