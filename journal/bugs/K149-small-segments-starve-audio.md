@@ -8,7 +8,7 @@
 
 **Test.** `TlsTransportTest.SegmentHoldsTwoAudioPacketsOfAHighRate` fails without the fix. The original case has 99.4 to 100%.
 
-**Not fixed.** The size follows the rate with which the caller opened the call, not a later change or a higher rate of the peer. Audio above the bound of full segments still starves.
+**Not fixed.** The size ignored a later change and a higher rate of the peer, until [K987](K987-patch-keeps-small-segments.md). Audio above the bound of full segments still starves.
 
 ## Test of the fix
 

@@ -84,6 +84,8 @@ class Client {
   CallStatus get_status() const;
   StatusReason get_status_reason() const;
   SendTarget get_send_target() const;
+  // The admitted rate of this participant's audio or of the peer's, whichever is higher.
+  uint32_t get_max_audio_kbit_s() const;
   ClientStatistics get_statistics() const;
 
  private:

@@ -34,6 +34,8 @@ constexpr int kMaxAudioSegmentSize = 536;
 // Loss bounds TCP's rate in segments, so audio gets full ones if a packet would not fit a small one.
 constexpr uint32_t kSmallSegmentAudioKbitS = 160;
 constexpr int kFullSegmentSize = 1460;
+// A stream with small segments stays if none with full ones is established within this time, as at a small MTU.
+constexpr Duration kResizeTimeout = 5s;
 // Fits an MTU of 1,280 over IPv6, since a network that blocks UDP may block the ICMP of path MTU discovery too.
 constexpr int kMaxVideoSegmentSize = 1220;
 // A video stream that fails this soon after its dial may have met a smaller MTU, so the next one fits 576 bytes.
@@ -338,9 +340,10 @@ void TlsTransport::check_main_streams(Instant now) {
         stream->is_established() ? stream->detect_outage(now) : std::nullopt;
     const bool has_outage = round_trip_time ? now - peer.last_receive_time > *round_trip_time : is_unanswered(*stream);
     const TlsStream& newest_stream = peer.replacement ? *peer.replacement : *stream;
-    if (has_outage && now < (is_unanswered(newest_stream) ? peer.redial_time : peer.next_dial_time)) continue;
+    const bool needs_replacement = has_outage || now < peer.resize_deadline;
+    if (needs_replacement && now < (is_unanswered(newest_stream) ? peer.redial_time : peer.next_dial_time)) continue;
     close_replacement(peer);
-    if (!has_outage) continue;
+    if (!needs_replacement) continue;
     const NetworkPath path{.remote = remote, .transport = Transport::kTls};
     FileDescriptor socket = connect_socket(path);
     if (!socket.is_open()) continue;
@@ -381,6 +384,13 @@ void TlsTransport::dial_stream(Instant now, const NetworkPath& path) {
   if (!socket.is_open()) return;
   open_stream(path, std::move(socket));
   send_preface(path);
+}
+
+void TlsTransport::raise_audio_rate(Instant now, uint32_t audio_kbit_s) {
+  const bool had_large_segments = uses_large_audio_segments();
+  config_.audio_kbit_s = std::max(config_.audio_kbit_s, audio_kbit_s);
+  if (uses_large_audio_segments() == had_large_segments) return;
+  for (auto& [remote, peer] : peers_) peer.resize_deadline = now + kResizeTimeout;
 }
 
 bool TlsTransport::uses_large_audio_segments() const {
@@ -425,6 +435,7 @@ TlsTransport::Peer& TlsTransport::add_peer(Instant now, const SocketAddress& rem
   Peer& peer = peers_[remote];
   close_stream(peer);
   peer.streams = {};
+  peer.resize_deadline = kDistantPast;
   peer.last_receive_time = peer.last_send_time = peer.get_stream().open_time = now;
   peer.is_authenticated = false;
   peer.unauthenticated_datagram_count = 0;

@@ -80,6 +80,8 @@ class TlsTransport {
   // Sends what is queued and closes idle streams. Unless is_idle, call it at least once a second. Returns the number of
   // streams that had output.
   size_t flush_streams(Instant now);
+  // Raises TlsTransportConfig::audio_kbit_s. If that needs larger segments, it replaces the main streams.
+  void raise_audio_rate(Instant now, uint32_t audio_kbit_s);
   // Closes the streams that have a retransmission timeout, and discards what the kernel holds for them.
   void abort_stalled_streams();
   void close_all_streams();
@@ -109,8 +111,10 @@ class TlsTransport {
   struct Peer {
     // From Transport::kTls on.
     std::array<Stream, 3> streams;
-    // A client's next main stream, in its handshake. It exists only while the main stream has an outage.
+    // A client's next main stream, in its handshake. It exists while the main stream has an outage, and until
+    // resize_deadline if its segments are too small.
     std::unique_ptr<TlsStream> replacement;
+    Instant resize_deadline = kDistantPast;
     // From the preface.
     std::optional<uint64_t> id;
     Instant last_receive_time;

@@ -486,6 +486,7 @@ void CallDriver::poll_client() {
     sockets_.flush_datagrams();
     throw;
   }
+  sockets_.raise_audio_rate(client_.get_max_audio_kbit_s());
   sockets_.flush_datagrams();
   negated_send_delay_.add_sample(now, now - read_clock(), kLocalDelayWindow);
   if (log_.is_enabled(WOVENLINE_LOG_INFO)) log_.record_path(client_.get_statistics());

@@ -237,6 +237,12 @@ void CallSockets::commit_datagram(const NetworkPath& path, size_t size) {
   }
 }
 
+void CallSockets::raise_audio_rate(uint32_t audio_kbit_s) {
+  if (audio_kbit_s <= config_.audio_kbit_s) return;
+  config_.audio_kbit_s = audio_kbit_s;
+  for (auto& [id, network] : networks_) network.tls_transport.raise_audio_rate(read_boot_clock(), audio_kbit_s);
+}
+
 void CallSockets::flush_datagrams() {
   drop_count_ += UdpPort::flush_datagrams();
   for (auto& [id, network] : networks_) {

@@ -52,6 +52,8 @@ class CallSockets final : public DatagramSink {
   Poller& get_poller() { return poller_; }
   // Closes the file of get_fd, which removes it from any epoll instance of the application, and opens another.
   void replace_fd();
+  // See TlsTransport::raise_audio_rate.
+  void raise_audio_rate(uint32_t audio_kbit_s);
   void abort_stalled_streams();
   // Returns false until the relays have closed them too, where SocketSource::drain_socket waits for that.
   bool close_streams();
@@ -89,7 +91,7 @@ class CallSockets final : public DatagramSink {
   bool receive_from_port(NetworkId id, uint8_t port_index, const DatagramHandler& handle_datagram);
   bool receive_from_token(uint64_t token, const DatagramHandler& handle_datagram);
 
-  const CallSocketsConfig config_;
+  CallSocketsConfig config_;
   CallLog& log_;
   Poller poller_;
   std::map<NetworkId, Network> networks_;

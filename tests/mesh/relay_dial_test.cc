@@ -25,9 +25,9 @@ class RelayDialTest : public testing::Test {
     };
   }
 
-  void start_call(Duration ticket_lifetime = 24h) {
+  void start_call(Duration ticket_lifetime = 24h, const std::string& region = "a") {
     Ticket ticket = mesh_.issue_ticket(5, 0, {1, 2, 3}, {4}, ticket_lifetime);
-    ticket.region = "a";
+    ticket.region = region;
     caller_ = &mesh_.add_caller(ticket, {.has_tls = true, .read_tcp_round_trip_time = [this](const SocketAddress&) {
                                            return tcp_round_trip_time_;
                                          }});
@@ -173,6 +173,20 @@ TEST_F(RelayDialTest, FallbackOnALongLinkLeavesFourRoundTripsOfASecondForTls) {
   ASSERT_EQ(first_tls_time_, kNever);
   block_udp();
   mesh_.run_for(1s - 4 * kRoundTripTime);
+  EXPECT_NE(first_tls_time_, kNever);
+}
+
+TEST_F(RelayDialTest, FallbackAtARemoteRelayIsExpectedToStartLate) {
+  constexpr Duration kRoundTripTime = 180ms;
+  access_delay_ = kRoundTripTime / 2 - MemoryMesh::kDelay;
+  start_call(24h, "without relays");
+  mesh_.run_for(15s);
+  ASSERT_EQ(first_tls_time_, kNever);
+  block_udp();
+  mesh_.run_for(1s - 4 * kRoundTripTime);
+  report_expected_failure(first_tls_time_ == kNever,
+                          "K986: the fallback leaves TLS under four round trips of a second");
+  mesh_.run_for(500ms);
   EXPECT_NE(first_tls_time_, kNever);
 }
 

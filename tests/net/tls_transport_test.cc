@@ -563,6 +563,35 @@ TEST_F(TlsTransportTest, SegmentHoldsTwoAudioPacketsOfAHighRate) {
   EXPECT_GT(segment_size, 2 * kAudioPacketSize);
 }
 
+TEST_F(TlsTransportTest, RaisedAudioRateReplacesAStreamWithSmallSegmentsOnce) {
+  constexpr int kAudioPacketSize = 1000;
+  int segment_size = 0;
+  const auto exchange_datagram = [&] {
+    server.transport.queue_datagram(now, server.last_source, to_bytes("reply"));
+    client.transport.queue_datagram(now, path, to_bytes("audio"));
+    socklen_t size = sizeof segment_size;
+    for (const uint64_t token : client.poller.wait_for_events(0ms))
+      getsockopt(static_cast<int>(token), IPPROTO_TCP, TCP_MAXSEG, &segment_size, &size);
+  };
+  connect_client();
+  const NetworkPath first_source = server.last_source;
+  now += 1s;
+  client.transport.raise_audio_rate(now, 400);
+  ASSERT_TRUE(process_until([&] {
+    exchange_datagram();
+    return server.last_source != first_source && segment_size > kAudioPacketSize;
+  }));
+  const NetworkPath second_source = server.last_source;
+  client.transport.raise_audio_rate(now, 500);
+  for (int step = 0; step < 20; ++step) {
+    now += 200ms;
+    connect_client();
+    server.transport.queue_datagram(now, server.last_source, to_bytes("reply"));
+    ASSERT_TRUE(process_until([&] { return !std::exchange(client.datagrams, {}).empty(); }));
+  }
+  EXPECT_EQ(server.last_source, second_source);
+}
+
 TEST_F(TlsTransportQueueTest, AudioOfAHighRateKeepsFullSegmentsAfterAnOutage) {
   Endpoint caller({.audio_kbit_s = 256});
   int segment_size = 0;
