@@ -680,6 +680,8 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   self.turn_callers.record_report(now, report);
   self.returning_relays.record_report(now, report, is_first_report);
   self.held_calls.record_report(now, report);
+  // A follower discards them, since it would otherwise send them at a much later election.
+  std::vector<Route> earlier_suspects = self.registry.take_earlier_suspects(now, report.contact.id);
   if (!is_leader()) {
     self.follow_hang_ups(now, report);
     return std::nullopt;
@@ -695,6 +697,7 @@ std::optional<ControlUpdate> AdmissionService::receive_load_report(Instant now, 
   if (is_first_report && report.policy_version == 0)
     self.outbox.set_policy(report.contact.id, self.ledger.get_confirmed_policy());
   ControlUpdate update = self.outbox.take_update(report, self.ledger.get_directory());
+  update.suspect_groups = std::move(earlier_suspects);
   // The policy may have changed while the relay was cut off.
   if (update.policy && *update.policy != self.ledger.get_confirmed_policy()) update.policy.reset();
   return update;

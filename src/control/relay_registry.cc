@@ -10,6 +10,8 @@ namespace {
 
 // A longer gap could hide a slice's only report of a call that is attached just briefly.
 constexpr Duration kMaxContinuousGap = 5s;
+// A mesh of 320 relays converges in this time after a cold start.
+constexpr Duration kTrunkOpeningDuration = 6s;
 constexpr size_t kMaxSeriesCount = 16;
 constexpr Duration kMaxDelayJitter = kLoadReportInterval / 2;
 constexpr uint32_t kMinBurstCallerCount = 20;
@@ -111,6 +113,8 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
   state.report_delay = estimate_report_delay(now, report, state);
   state.current_cpu_load = restarted ? report.cpu_load : estimate_current_load(report, state.report);
   state.redialled_neighbours = find_redialled_neighbours(report, state);
+  if (report.incarnation != state.report.incarnation && !state.report.suspect_groups.empty())
+    state.earlier_suspect_groups = state.report.suspect_groups;
   state.report = report;
   state.report.active_calls = {};
   state.report.ended_calls = {};
@@ -123,6 +127,12 @@ bool RelayRegistry::record_report(Instant now, const LoadReport& report, uint32_
       reached_relays_.insert(link.neighbour);
   }
   return true;
+}
+
+std::vector<Route> RelayRegistry::take_earlier_suspects(Instant now, RelayId relay) {
+  RelayState& state = relays_.at(relay);
+  if (now - state.get_continuity_start() < kTrunkOpeningDuration) return {};
+  return std::exchange(state.earlier_suspect_groups, {});
 }
 
 void RelayRegistry::remove_relay(RelayId relay) {

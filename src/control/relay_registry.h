@@ -40,6 +40,8 @@ struct RelayState {
   double current_cpu_load = 0;
   // The neighbours whose trunks have come back after a failure, and whose loss is not known yet.
   std::set<RelayId> redialled_neighbours;
+  // The last suspect_groups of an earlier process, until take_earlier_suspects.
+  std::vector<Route> earlier_suspect_groups;
   // The relay's reservations when it reported.
   uint32_t reserved_caller_count = 0;
   // Oldest first, and never empty. There are several just after a restart, and while copies of the relay run.
@@ -67,6 +69,8 @@ class RelayRegistry {
   void record_refused_report(Instant now, RelayId relay) { refusal_times_[relay] = now; }
   // For a report that arrived before the ledger was complete. The relay has reported.
   void set_reserved_caller_count(RelayId relay, uint32_t count) { relays_.at(relay).reserved_caller_count = count; }
+  // Returns RelayState::earlier_suspect_groups once, when the relay has had time to open its trunks. It has reported.
+  std::vector<Route> take_earlier_suspects(Instant now, RelayId relay);
   void remove_relay(RelayId relay);
 
   const std::map<RelayId, RelayState>& get_relays() const { return relays_; }

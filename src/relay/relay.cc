@@ -133,6 +133,7 @@ void Relay::apply_control_update(const ControlUpdate& update) {
   for (const RateUpdate& rates : update.rate_updates)
     rate_updates[implementation_->get_call_worker(rates.call_id)].updates.push_back(rates);
   for (auto& [index, message] : rate_updates) implementation_->post_to_worker(index, std::move(message));
+  if (!update.suspect_groups.empty()) implementation_->post_to_worker(0, ProbeSuspects{update.suspect_groups});
   if (update.policy) {
     auto& shared = implementation_->shared;
     shared.is_drained_by_policy = update.policy->drains_relay(shared.config.self);

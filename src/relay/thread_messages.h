@@ -20,6 +20,9 @@ struct UpdateRates {
 };
 struct MarkRevocationsStale {};
 struct ForgetRevocations {};
+struct ProbeSuspects {
+  std::vector<Route> groups;
+};
 struct DescribeCall {
   static constexpr bool kIsRepeated = true;
   CallId call_id = 0;
@@ -64,9 +67,9 @@ struct TrunkCongested {
   std::optional<DataRate> bottleneck_rate;
 };
 
-using WorkerMessage =
-    std::variant<RevokeCalls, UpdateRates, MarkRevocationsStale, ForgetRevocations, DescribeCall, DialLane, CancelDial,
-                 CloseLane, RetireLane, ProbeLane, SetAllocation, SendTrunkMessage, TrunkCongested>;
+using WorkerMessage = std::variant<RevokeCalls, UpdateRates, MarkRevocationsStale, ForgetRevocations, ProbeSuspects,
+                                   DescribeCall, DialLane, CancelDial, CloseLane, RetireLane, ProbeLane, SetAllocation,
+                                   SendTrunkMessage, TrunkCongested>;
 
 // From a worker, to the coordinator.
 struct LaneOpened {

@@ -66,6 +66,7 @@ class PathSelector {
   bool offers_duplicates() const { return config_.offer_duplicates; }
   void record_probe_result(Instant now, const PathProbeResult& result);
   std::vector<Route> collect_suspect_groups(Instant now) { return silent_routes_.collect_suspect_groups(now); }
+  void add_suspects(Instant now, const Route& group);
   // See BottleneckNotice.
   void record_bottleneck(Instant now, RelayId from, RelayId to, const BottleneckLoad& load);
   // Appends the probes that are due, and moves flows between paths.

@@ -27,6 +27,12 @@ void SilentRouteLog::record_silence(Instant now, const Route& route, Duration ov
   if (entries_.size() < kMaxEntryCount) entries_.push_back({route, route, now, now});
 }
 
+void SilentRouteLog::add_suspects(const Route& group) {
+  for (const RelayId relay : group) {
+    if (entries_.size() < kMaxEntryCount) entries_.push_back({{}, {relay}, kNever, kDistantPast});
+  }
+}
+
 // Otherwise the routes through one relay would hide a second one for as long as the first drops packets.
 void SilentRouteLog::remove_redundant_entry() {
   for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {

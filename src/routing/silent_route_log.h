@@ -14,6 +14,8 @@ class SilentRouteLog {
  public:
   // Every hop of route is acknowledged, but its probes have been overdue for overdue_time.
   void record_silence(Instant now, const Route& route, Duration overdue_time);
+  // From an earlier process. Each is named again only after a probe to it has stayed silent.
+  void add_suspects(const Route& group);
   // A probe has returned, so every relay of route forwards.
   void record_answer(const Route& route);
   // A hop of route has failed, which explains its silence.

@@ -305,11 +305,13 @@ struct ControlUpdate {
   ReportRejection rejection = ReportRejection::kNone;
   // Only after a report with another policy_version.
   std::optional<TrafficPolicy> policy;
+  // The last LoadReport::suspect_groups of the relay's previous process, which it probes again.
+  std::vector<Route> suspect_groups;
 
   bool is_well_formed() const { return inspected_calls.size() <= kMaxInspectedCallCount; }
   auto tie_fields() {
     return std::tuple(field<1>(revoked_calls), field<2>(rate_updates), field<3>(membership_version), field<4>(members),
-                      field<5>(inspected_calls), field<6>(rejection), field<7>(policy));
+                      field<5>(inspected_calls), field<6>(rejection), field<7>(policy), field<8>(suspect_groups));
   }
 };
 

@@ -322,6 +322,24 @@ TEST_F(MeshViewTest, LinkThatWasDownIsAProblemUntilItsLossIsKnown) {
   EXPECT_THAT(list_problems(true, false), testing::IsEmpty());
 }
 
+// K690
+TEST_F(MeshViewTest, RestartedRelayGetsItsEarlierSuspectsOnceItHasTrunks) {
+  LoadReport& report = mesh_.get_report(1);
+  const auto take_suspects = [&] { return service_->receive_load_report(now_, report).value().suspect_groups; };
+  report.suspect_groups = {{3}};
+  run_for(10s);
+  EXPECT_THAT(take_suspects(), testing::IsEmpty());
+  report.suspect_groups = {};
+  for (int count = 0; count < 2; ++count) {
+    ++report.incarnation;
+    EXPECT_THAT(take_suspects(), testing::IsEmpty());
+    run_for(4s);
+  }
+  now_ += 2s;
+  EXPECT_THAT(take_suspects(), testing::ElementsAre(Route{3}));
+  EXPECT_THAT(take_suspects(), testing::IsEmpty());
+}
+
 // K1167
 TEST_F(MeshViewTest, ReservedLinkAndFullLedgerAreProblemsWhileTheyRefuseCalls) {
   config_.links = {{.regions = {"a", "b"}, .capacity = DataRate::from_kbit_s(1000)}};

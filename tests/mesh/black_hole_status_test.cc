@@ -55,7 +55,21 @@ TEST_F(BlackHoleStatusTest, NamesTheRelayAfterTheTrunksOfItsSilentRoutesAreCut) 
   EXPECT_THAT(list_suspects(), ElementsAre(1));
 }
 
-TEST_F(BlackHoleStatusTest, IsExpectedToForgetTheRelayOnceAllWitnessesHaveRestarted) {
+TEST_F(BlackHoleStatusTest, RestartedWitnessNamesOnlyTheEarlierSuspectsThatStillDropPackets) {
+  for (const RelayId relay : {2, 3, 4}) mesh.restart_relay(relay, mesh.get_address(relay));
+  mesh.run_for(6s);
+  mesh.get_relay(2).apply_control_update({.suspect_groups = {{3}, {4, 1}, {}, {2}, {99}}});
+  for (int count = 0; count < 300; ++count) {
+    mesh.run_for(100ms);
+    ASSERT_THAT(list_suspects(), testing::IsSubsetOf({1}));
+  }
+  EXPECT_THAT(list_suspects(), ElementsAre(1));
+  mesh.get_relay(1).set_black_hole(false);
+  mesh.run_for(9s);
+  EXPECT_THAT(list_suspects(), IsEmpty());
+}
+
+TEST_F(BlackHoleStatusTest, IsExpectedToForgetTheRelayIfAllWitnessesRestartWithoutALeader) {
   ASSERT_THAT(list_suspects(), ElementsAre(1));
   for (const RelayId relay : {2, 3, 4}) mesh.restart_relay(relay, mesh.get_address(relay));
   mesh.run_for(30s);
