@@ -5,24 +5,13 @@
 
 namespace wovenline {
 
-// After a standstill of the local clock, packets arrive earlier than any before them, as when a delay falls. Only an
-// exchange tells the two apart, so until then the gain counts as a standstill.
+// After a standstill of the local clock, packets arrive earlier than any before them on their route, as when a delay
+// falls. Only an exchange tells the two apart, so until then the gain counts as a standstill.
 class ArrivalGain {
  public:
-  // gain is by how much a packet's arrival, less its stamp, precedes that of the fastest packet before it.
-  // checked_time is CallClock::checked_time.
-  void add_arrival(Instant now, const Route& route, Duration gain, Instant checked_time) {
-    const Duration route_age = record_route(now, route);
-    if (checked_time >= gain_time_ || now - gain_time_ >= kExchangeLifetime) sum_ = {};
-    const Duration previous_cover = get_cover();
-    if (previous_cover == 0us) offset_before_gain_ = last_offset_;
-    if (gain > 0us && route_age >= kInitialPeriod) {
-      if (sum_ == 0us) gain_time_ = now;
-      sum_ += gain;
-    }
-    added_cover_ = get_cover() - previous_cover;
-    if (added_cover_ > kMoveTolerance) gain_time_ = now;
-  }
+  // arrival_offset is a packet's arrival less its stamp, and gain by how much that precedes the fastest packet of any
+  // route. checked_time is CallClock::checked_time.
+  void add_arrival(Instant now, const Route& route, Duration arrival_offset, Duration gain, Instant checked_time);
   // offset is that packet's bound on the local clock minus the sender time. Returns one that holds after a standstill.
   Duration limit_offset(Duration offset) {
     if (offset_before_gain_ && get_cover() > 0us) offset = std::min(offset, *offset_before_gain_ - sum_);
@@ -39,24 +28,21 @@ class ArrivalGain {
     Route route;
     Instant start_time;
     Instant last_time = kDistantPast;
+    // The least arrival offset.
+    std::optional<RelativeInterval> fastest_arrival;
+    // The gains that no exchange has checked. Duplicates show one standstill on each of their routes.
+    Duration gain_sum{};
   };
 
-  // A new route explains a gain, and its first packets have often waited for a handshake or are replayed.
-  static constexpr Duration kInitialPeriod = 500ms;
-
-  // Returns the time for which route has been in use.
-  Duration record_route(Instant now, const Route& route) {
-    auto* state = std::ranges::find(routes_, route, &RouteState::route);
-    if (state == routes_.end()) state = std::ranges::min_element(routes_, {}, &RouteState::last_time);
-    if (state->route != route || now - state->last_time >= kExchangeLifetime) *state = {route, now};
-    state->last_time = now;
-    return now - state->start_time;
-  }
+  RouteState& select_route(Instant now, const Route& route);
+  // Records the arrival in state. Returns by how much it precedes the route's fastest, if a standstill can explain
+  // that.
+  Duration measure_route_gain(Instant now, Duration arrival_offset, RouteState& state) const;
   Duration get_cover() const { return sum_ > kMoveTolerance ? sum_ : 0us; }
 
   // Those of an original and of its duplicates.
   std::array<RouteState, 3> routes_;
-  // The gains that no exchange has checked.
+  // The greatest gain_sum.
   Duration sum_{};
   Instant gain_time_ = kDistantPast;
   Duration added_cover_{};

@@ -121,7 +121,7 @@ std::optional<Instant> FlowClock::prove_send_time(Instant now, const PacketHeade
   }
   // Less the part that drift explains.
   const Duration gain = fastest_arrival_ ? fastest_arrival_->get_offset_at(now).min - arrival_offset : 0us;
-  arrival_gain_.add_arrival(now, header.route, gain, checked_time);
+  arrival_gain_.add_arrival(now, header.route, arrival_offset, gain, checked_time);
   proven = check_causality(now, sender_time, proven);
   const Duration max_offset = fastest_arrival_ ? fastest_arrival_->get_offset_at(now).max : arrival_offset;
   std::optional<Duration> trusted;

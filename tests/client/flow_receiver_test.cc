@@ -5,8 +5,6 @@
 #include <map>
 #include <set>
 
-#include "support/expected_failure.h"
-
 namespace wovenline {
 namespace {
 
@@ -22,6 +20,7 @@ class FlowReceiverTest : public testing::Test {
   void receive_packet(FlowReceiver& target, Duration send_time, uint16_t sequence, uint32_t epoch = 1) {
     PacketHeader header{.epoch = epoch, .sequence = sequence, .send_time_ms = static_cast<uint32_t>(send_time / 1ms)};
     header.translation.emplace().add_link(-10ms, {}, {});
+    header.route = route;
     ByteVector body(1 + kSealTagSize);
     FlowCipher({}, 0, 1).seal_payload(header, send_time, ByteVector{42}, body);
     target.receive_packet({header, body});
@@ -32,6 +31,16 @@ class FlowReceiverTest : public testing::Test {
     return receiver.pop_packet().has_value();
   }
 
+  // Each packet takes delay, and must be delivered.
+  void receive_audio(Duration start_time, Duration end_time, Duration delay) {
+    for (Duration time = start_time; time <= end_time; time += 20ms) {
+      set_time(time);
+      ASSERT_TRUE(is_delivered(time - delay, next_sequence++));
+    }
+  }
+
+  Route route;
+  uint16_t next_sequence = 0;
   SeededEntropy entropy{1};
   Duration true_time = 1s;
   Duration discard_observer_duration{};
@@ -87,20 +96,33 @@ TEST_F(FlowReceiverTest, PacketsThatWaitedThroughAShortStandstillAreAgedByIt) {
   EXPECT_EQ(context.clock.suspicion_time, context.now);
 }
 
-TEST_F(FlowReceiverTest, StandstillIsExpectedToStayHiddenAfterAFasterRoute) {
-  uint16_t sequence = 0;
-  ASSERT_TRUE(is_delivered(980ms, sequence++));
-  for (Duration time = 2s; time <= 3s; time += 20ms) {
-    set_time(time);
-    ASSERT_TRUE(is_delivered(time - 280ms, sequence++));
-  }
+TEST_F(FlowReceiverTest, FasterEarlierRouteHidesNoStandstill) {
+  receive_audio(1s, 2s, 20ms);
+  route = {1, 2};
+  receive_audio(2280ms, 3s, 280ms);
   // The clock stands still for 240 ms, so six of these are late.
   for (Duration send_time = 2740ms; send_time <= 2960ms; send_time += 20ms)
-    receive_packet(receiver, send_time, sequence++);
+    receive_packet(receiver, send_time, next_sequence++);
   int delivered_count = 0;
   while (receiver.pop_packet()) ++delivered_count;
-  EXPECT_GE(delivered_count, 6);
-  report_expected_failure(delivered_count > 6, "K1008: packets that waited through a standstill are delivered late");
+  EXPECT_EQ(delivered_count, 6);
+}
+
+TEST_F(FlowReceiverTest, QueueThatDrainsOnANewRouteHoldsBackNoAudio) {
+  receive_audio(1s, 2s, 20ms);
+  route = {1, 2};
+  for (Duration time = 2s, delay = 700ms; delay >= 100ms; time += 15ms, delay -= 5ms) {
+    set_time(time + 700ms);
+    EXPECT_EQ(is_delivered(time + 700ms - delay, next_sequence++), delay <= 385ms) << to_milliseconds(delay);
+  }
+  EXPECT_EQ(context.clock.suspicion_time, kDistantPast);
+}
+
+TEST_F(FlowReceiverTest, PacketsThatWaitedForAPausedRelayDoNotHoldBackLaterOnesOfTheirRoute) {
+  receive_audio(1s, 3s, 20ms);
+  route = {1, 2};
+  EXPECT_FALSE(is_delivered(1800ms, next_sequence++));
+  receive_audio(3700ms, 5s, 40ms);
 }
 
 TEST_F(FlowReceiverTest, ShorterRouteCountsAsAStandstillOnlyUntilTheNextExchange) {
