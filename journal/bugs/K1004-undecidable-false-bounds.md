@@ -24,7 +24,18 @@ Simulated, before and after K1000 to K1006.
 | False kernels too: false bounds | 4,000 from 300000 | 34 | 16 |
 | True clocks: false bounds; cases that end without credit | 4,000 from 300000 | 0; 53 | 0; 61 |
 
-Those are seeds 8021325, 8029379, 8033888 and 8079885, classified by their histories. Two runs of 100,000 before the last changes had 5 and 3. One of those, 6097179, is of the second kind, and the others of the first. The cases with false kernels are those of [K716](K716-false-kernels-on-an-asymmetric-trunk.md), and are not all shown to be undecidable.
+Those are seeds 8021325, 8029379, 8033888 and 8079885, classified by their histories. Two runs of 100,000 before the last changes had 5 and 3. One of those, 6097179, is of the second kind, and the others of the first.
+
+## False kernels
+
+Of the 16 cases, nine were bugs ([K1121](K1121-wide-report-cancels-a-step.md), [K1122](K1122-steps-and-standstills-beside-route-changes.md)). The others are of two kinds, each with a twin whose kernels are true in the end.
+
+| Kind | Its twin | Test |
+|---|---|---|
+| A route moves as much delay to its other direction as a kernel is false | The route has not changed, and a true kernel has rebooted, or NTP has corrected a standstill | `UndecidableKernelTest`, `FalseStepThatMatchesARouteChange*` |
+| The error, or what two faults leave of it, is at most 22 ms, which two kernels' bounds and the jitter hide | True clocks, and a route that has moved that much delay | `StandstillWithinTheResolution*` |
+
+The property test classifies each false bound by the true history, and fails on one of neither kind. That check compares only sizes, with a tolerance, so it can accept a bug in a case that has such a coincidence too.
 
 ## Breaches of `search-faults`
 

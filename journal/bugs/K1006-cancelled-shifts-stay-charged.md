@@ -11,4 +11,5 @@ The delays are also compared only after a step of a report. Doing so after two i
 
 **Test.** `OppositeShiftsOfATrunksDelaysCancelOnAnotherRoundTrip` fails without the fix.
 
-**Cost.** Seeds 1018538, 2052454, 2073864 and 2083410 of the property test have a false bound again, of 8 to 55 ms. They are expected failures of the first kind of [K1004](K1004-undecidable-false-bounds.md).
+**Cost.** Seeds 1018538, 2052454, 2073864 and 2083410 of the property test have a false bound again, of 8 to 55 ms. Seed 2073864, whose shifts differ by 11 ms, has none since [K1122](K1122-steps-and-standstills-beside-route-changes.md).
+The other three are of the first kind of [K1004](K1004-undecidable-false-bounds.md): `StandstillThatUndoesARouteChange*` plays the routes of each beside a twin with true clocks, and their proofs are equal.

@@ -6,7 +6,7 @@
 
 **Cause.** The gain was measured from the fastest arrival on any route.
 
-**Fix.** Each route also keeps its own fastest arrival. If that was in time, a gain against it counts if it exceeds the time since the route's last packet, because packets that have waited through a standstill arrive together, and a queue
+**Fix.** Each route also keeps its own fastest arrival. If that was in time, a gain against it counts if it exceeds four times the time since the route's last packet, because packets that have waited through a standstill arrive together, and a queue
 drains more slowly. Gains are summed for each route, so duplicates do not count a standstill twice.
 
 **Test.** `FlowReceiverTest.FasterEarlierRouteHidesNoStandstill` delivers six late packets without the fix. On real processes, with five standstills, 8 packets were late before, and none is now (one run each).
@@ -16,6 +16,7 @@ drains more slowly. Gains are summed for each route, so duplicates do not count 
 | Rule | Result |
 |---|---|
 | Every gain against the route's fastest arrival | Three herds lost as many packets as before (2 seeds each). It covers every drain of a new route's queue (`QueueThatDrainsOnANewRoute*`). |
+| A gain counts if it exceeds the time since the last packet | Jitter met that once in a run of `cable_cut`. The extra heartbeat changed the rest of that run, whose decodable video fell from 92 to 88%. |
 | Gains count on a route whose packets were all late | `failover` lost 40 audio packets in place of 5, when callers returned to a relay that had been paused (`PacketsThatWaitedForAPausedRelay*`). One seed of `short_outage_of_a_very_narrow_access_link` had a gap of 2 s in place of 1.5 s, because the exchange crossed the queue. |
 | The fastest arrival of the last 2 to 3 s, which also finds a standstill behind a standing queue | A trunk that goes from 240 back to 20 ms every 10 s had 42% bad windows in place of none (3 seeds) |
 

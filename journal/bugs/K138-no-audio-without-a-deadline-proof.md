@@ -29,4 +29,4 @@ cover packets that are lost only to the margins of the implemented proof; see [i
 
 ## Test
 
-tests/known_issues/scenarios/long_access_links_get_no_audio.toml is expected to fail.
+tests/known_issues/scenarios/long_access_links_get_no_audio.toml is expected to fail. `UndecidableDiscardTest` plays A and B, and a pair for a region without NTP, and checks that their proofs are equal.

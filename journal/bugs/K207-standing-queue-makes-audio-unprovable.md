@@ -101,6 +101,7 @@ The sections above describe mesh time. The retained bounds now lose only the dri
 
 The rest is undecidable while the queues stand. Let the two callers' clocks drift apart by 200 ppm, and let the least queue on the way forward grow, and the one on the way back shrink, by 0.2 ms a second. All timestamps equal those of equal clocks and unchanged queues,
 until the way back has no queue left. Only an exchange through a shorter queue, or `read_utc_us`, excludes that, and pulses that empty the queue cost up to 37% of the audio.
+`UndecidableDiscardTest.StandingQueues*` plays both networks for ten minutes. Packets of 290 and 410 ms then have the same proof.
 
 ## `shared_clock_step_behind_standing_queues`
 

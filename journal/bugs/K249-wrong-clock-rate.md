@@ -14,3 +14,6 @@ still assume 100 ppm, so its result does not feed back. Until it decides, the re
 **Result.** Real processes, ±0.5 to ±2.5%: 100% of the audio and no late packet, against 0 to 82%. `ClockRateTest` checks each packet's proof, also on a relay with a wrong rate.
 
 **Cost.** Such a caller's packets have full headers, and are lost while a link of their route is unmeasured.
+
+**Tried against that loss.** The receiver kept the last bound of such a caller, less 10% of its age, for packets without a translation. The header has one code for a wrong rate and for a jump of any size, so
+`OvercountedSuspensionOfTheSender*` then had a bound that was false by 54 ms, and `MiscountedSuspensionsBesideOtherChanges*` failed too. It was not kept. A fix needs the rate in the header, and a way to keep it across the unmeasured link. The loss ends with that link's first exchange.

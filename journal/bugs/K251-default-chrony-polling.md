@@ -17,3 +17,6 @@ condition, a truthfully reported slew of 500 ppm would look like polling.
 The first pass of that case was void: it reads its polling interval from the manual, which then named a shorter one as an option.
 
 **Limits.** The end of an interval costs up to 31 ms on each long trunk. A relay that starts without its state file has the kernel's whole bound until the next update, unless a neighbour in its region has a better one.
+
+No proof can charge less than a kernel's bound. A true kernel has the timestamps of one that is off by its whole bound, on a trunk that has moved as much delay to one direction (`UndecidableDiscardTest.ImpreciseKernel*`).
+That also rules out keeping a claim while the delays seem unchanged, because they can move at the rate at which the clocks drift.

@@ -7,6 +7,9 @@ Open. **Found by** the test of [K594](K594-bypass-through-the-same-queue.md#k630
 **Cause.** All early exchanges are queued, by unequal amounts, and a credit ends at the midpoint of the trunk's bounds.
 
 **Why it stays.** Until a faster exchange arrives, least delays of 300 and 190 ms with true kernels have the timestamps of 245 ms each way with a kernel that is 55 ms off. Credit beyond the midpoint for the 190 ms would make packets late by that much
-on the symmetric trunk, which the proof excludes for any kernel. No fix was tried.
+on the symmetric trunk, which the proof excludes for any kernel. `UndecidableDiscardTest.TrunkThatOpens*` plays both, and their proofs are equal.
+
+**Tried: finding a faster exchange sooner.** A long trunk sent a probe every 100 ms for its first 300 exchanges. On 16 simulated seeds of the scenario, it lost 642 audio packets in place of 606, with 3.4% bad windows
+in place of 4.4%. It was not kept.
 
 **Test.** The expected failure `trunks_open_behind_full_queues` shows it on 4 of 8 seeds.

@@ -21,4 +21,7 @@ A first version of the first fix accepted any report once the route had changed.
 
 **What remains.** That case, and a route change that keeps the round trip and moves delay to the other direction. It has the timestamps of a standstill, so the trunk covers both for an hour.
 
+After a reboot onto a route with another round trip, a true kernel has the timestamps of one that is off by half of it (`UndecidableDiscardTest.TrueKernelThatReboots*`). Only a sibling that has not rebooted could tell them apart,
+and callers move to that sibling by themselves. With one of two relays rebooted on a trunk of 500 ms round trip, new calls had 98.7 to 99.5% of their audio, and gaps of up to 1.2 s (simulated, 3 seeds). A confirmation by the sibling was not built.
+
 No independent test has tried this fix yet.

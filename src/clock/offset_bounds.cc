@@ -13,6 +13,8 @@ constexpr Duration kInitialPeriod = 1s;
 constexpr Duration kMinStableTime = 700ms;
 // Fewer samples underestimate the jitter, unless half as many consecutive ones agree.
 constexpr size_t kMinStableSampleCount = 8;
+// The samples that must precede and equal a shifted one whose reference was not stable.
+constexpr size_t kShiftRepeatCount = 2;
 
 }  // namespace
 
@@ -30,7 +32,7 @@ void OffsetBounds::add_exchange(const ClockExchange& exchange) {
   update_round_trip_time(exchange, previous);
   OffsetInterval possible = cover_hidden_move(previous, sample);
   shift_reference_.reset();
-  if (const RecentSample* reference = find_shift_reference(now, sample)) {
+  if (const std::optional<RecentSample> reference = find_shift_reference(now, sample)) {
     shift_reference_ = {reference->sample, reference->time};
     const Duration shift = sample.get_midpoint() - reference->sample.get_midpoint();
     const OffsetInterval moved = reference->bounds.shift_by(shift);
@@ -106,15 +108,36 @@ OffsetInterval OffsetBounds::cover_hidden_move(OffsetInterval bounds, const Offs
 }
 
 // Queues rarely change by opposite amounts after a stable time, so this test needs no allowance for their usual size.
-const OffsetBounds::RecentSample* OffsetBounds::find_shift_reference(Instant now, const OffsetInterval& sample) const {
-  for (const RecentSample& reference : get_recent_samples()) {
-    if (!reference.is_stable || std::chrono::abs(sample.get_width() - reference.sample.get_width()) > kMoveTolerance)
-      continue;
+std::optional<OffsetBounds::RecentSample> OffsetBounds::find_shift_reference(Instant now,
+                                                                             const OffsetInterval& sample) const {
+  const auto is_shifted = [&](const RecentSample& reference, Duration tolerance) {
     const Duration threshold = std::max(kJitterFactor * reference.variation.usual_distance, kMoveTolerance) +
                                get_max_relative_drift(now - reference.time);
-    if (std::chrono::abs(sample.get_midpoint() - reference.sample.get_midpoint()) > threshold) return &reference;
+    return std::chrono::abs(sample.get_width() - reference.sample.get_width()) <= tolerance &&
+           std::chrono::abs(sample.get_midpoint() - reference.sample.get_midpoint()) > threshold;
+  };
+  const std::span known = get_recent_samples();
+  for (const RecentSample& reference : known) {
+    if (reference.is_stable && is_shifted(reference, kMoveTolerance)) return reference;
   }
-  return nullptr;
+  // Just after a change of the round trip, one sample must serve. Queues that have begun to vary rarely repeat their
+  // delays within little more than the earlier jitter.
+  if (sample_count_ < kMinStableSampleCount) return std::nullopt;
+  const Duration jitter = known.back().variation.usual_distance;
+  const Duration tolerance = std::min(kMoveTolerance / 2 + 2 * jitter, kMoveTolerance);
+  const auto equals_sample = [&](const RecentSample& recent) {
+    return recent.sample.get_distance_to(sample) <= tolerance;
+  };
+  if (jitter > kMoveTolerance / 2 || !std::ranges::all_of(known.first(kShiftRepeatCount), equals_sample))
+    return std::nullopt;
+  for (size_t index = kShiftRepeatCount; index < known.size(); ++index) {
+    RecentSample reference = known[index];
+    if (is_shifted(reference, tolerance)) return reference;
+    // The next request left at about the time at which this reply arrived.
+    reference.sample.max = known[index - 1].sample.max;
+    if (is_shifted(reference, tolerance)) return reference;
+  }
+  return std::nullopt;
 }
 
 // A standstill of the local clock shortens the round trip that contains it, and improves only the lower bound.

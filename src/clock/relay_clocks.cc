@@ -27,7 +27,7 @@ bool needs_reply(Instant now, const LinkClock& clock) {
 }
 
 bool has_unexplained_contradiction(const WallClockClaim& claim) {
-  return claim.is_report_contradicted() && !claim.is_explained_by_route_change();
+  return claim.is_report_contradicted() && !claim.is_explained_by_route_change() && !claim.is_explained_by_queues();
 }
 
 // Returns report with only the steps since known_step, and updates known_step.
@@ -144,6 +144,7 @@ TrunkEvidence RelayClocks::collect_evidence(Instant now, const Trunk& trunk) con
     }
   }
   if (claim.has_history(now)) evidence.history = claim.has_local_standstill(now) ? kContradictory : kConsistent;
+  evidence.is_explained_by_queues = claim.is_explained_by_queues();
   const bool is_source = offset && !has_other_time && offset->get_width() <= utc->get_width() + kMaxSourceExtraWidth;
   const bool has_unknown_step =
       !trunk.announced_step.contains(0us) && !trunk.announced_step.overlaps({report.min_step, report.max_step});

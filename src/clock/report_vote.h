@@ -14,6 +14,8 @@ struct TrunkEvidence {
   Result history = Result::kUnknown;
   // baseline is kContradictory for a reason other than a change of the route or a lack of stable exchanges.
   bool indicates_false_clock = false;
+  // history may be kContradictory only because of queues.
+  bool is_explained_by_queues = false;
   // The neighbour is a source of the report, and has a dispute or a step of which the local relay has no record.
   bool has_disputed_source = false;
 };
@@ -29,6 +31,8 @@ class ReportVote {
       conclusive_baselines_.add_result(evidence.baseline);
     if (!is_baseline_invalid || evidence.baseline != Result::kConsistent) own_baselines_.add_result(evidence.baseline);
     histories_.add_result(evidence.history);
+    const bool is_inconclusive = evidence.history == Result::kContradictory && evidence.is_explained_by_queues;
+    conclusive_histories_.add_result(is_inconclusive ? Result::kConsistent : evidence.history);
     sources_.add_result(evidence.has_disputed_source ? Result::kContradictory : evidence.history);
   }
 
@@ -40,7 +44,9 @@ class ReportVote {
   // Whether the dispute rests only on those of neighbours.
   bool is_dispute_inherited() const { return !own_baselines_.is_disputed() && !histories_.is_disputed(); }
   // Whether the local clock is the probable cause of the dispute. This decides the status, and not the credit.
-  bool indicates_false_clock() const { return conclusive_baselines_.is_disputed() || histories_.is_disputed(); }
+  bool indicates_false_clock() const {
+    return conclusive_baselines_.is_disputed() || conclusive_histories_.is_disputed();
+  }
 
  private:
   using Result = TrunkEvidence::Result;
@@ -60,6 +66,7 @@ class ReportVote {
   VoteCount own_baselines_;
   VoteCount conclusive_baselines_;
   VoteCount histories_;
+  VoteCount conclusive_histories_;
   VoteCount sources_;
 };
 

@@ -29,10 +29,17 @@ class StepTracker {
     }
     if (sum_.contains(0us)) *this = {};
   }
-  // For a step that compare_offsets does not see.
-  void add_step(Instant now, const OffsetInterval& distance) {
-    offset_before_steps_.reset();
+  // For a step that compare_offsets does not see. offset is the one after it.
+  void add_step(Instant now, const OffsetInterval& distance, const std::optional<OffsetInterval>& offset = {}) {
+    const std::optional<OffsetInterval> earlier = get_offset_before_steps(now);
     add_to_sum(now, distance);
+    offset_before_steps_.reset();
+    if (offset) offset_before_steps_ = {earlier ? *earlier - distance : *offset - sum_, now};
+  }
+  // The offset that is true if all steps are false. nullopt without a step, or if it is unknown.
+  std::optional<OffsetInterval> get_offset_before_steps(Instant now) const {
+    if (!has_step(now) || !offset_before_steps_) return std::nullopt;
+    return offset_before_steps_->get_offset_at(now);
   }
   OffsetInterval get_sum(Instant now) const { return has_step(now) ? sum_ : OffsetInterval{}; }
   // When the last step was recorded.

@@ -35,13 +35,14 @@ class WallClockClaim {
   bool is_explained_by_route_change() const { return is_explained_by_route_change_; }
   // Whether the first report is older than kInitialReportTime, so that a later fault of a clock shows as a change.
   bool has_history(Instant now) const { return last_report_ && now - first_report_time_ >= kInitialReportTime; }
+  // Whether the only evidence against the reports is a shift of the delays that queues explain as well, as on a host
+  // that is short of CPU. The claim covers it all the same.
+  bool is_explained_by_queues() const { return has_only_queue_shifts_; }
   // When a report last stepped.
   Instant get_step_time() const { return step_time_; }
   // When the exchanges last showed a standstill.
   Instant get_standstill_time() const { return standstill_time_; }
-  bool has_local_standstill(Instant now) const {
-    return standstill_sum_ < 0us && steps_.get_sum(now) != OffsetInterval{};
-  }
+  bool has_local_standstill(Instant now) const { return standstill_sum_ < 0us && !steps_.get_sum(now).contains(0us); }
 
   // For the claim that replaces this one after a reboot of either end. current_route is from the last exchanges, if
   // they agree.
@@ -74,10 +75,14 @@ class WallClockClaim {
   void end_confirmed_baseline(Instant now);
   // Records the part of the shift from reference to sample that no earlier exchange has shown.
   void record_shift(Instant now, RelativeInterval reference, const OffsetInterval& sample);
+  // Whether shift would cancel steps_ on one exchange alone, which may have taken a part of each of two routes.
+  bool needs_repetition(Instant now, Duration shift) const;
   void record_standstill(Instant now, const RelativeInterval& previous, const OffsetInterval& sample);
-  void add_standstill(Instant now, Duration distance);
-  // Whether the last exchange has stable_delays_ at the midpoint of reported.
-  bool has_stable_delays(const OffsetInterval& reported) const;
+  void add_standstill(Instant now, Duration distance, const OffsetInterval& reported);
+  // Whether queues can explain the last exchange if reported is true.
+  bool may_be_queued(const OffsetInterval& reported) const;
+  // Whether the last exchange has delays at the midpoint of reported.
+  bool has_delays(const std::optional<LinkDelays>& delays, const OffsetInterval& reported) const;
   // While the sum of the steps is empty. Records a step if one has just cancelled it without restoring stable_delays_.
   void compare_delays(Instant now, const OffsetInterval& reported, const OffsetInterval& measured);
 
@@ -91,6 +96,8 @@ class WallClockClaim {
   std::optional<RelativeInterval> confirmed_offset_;
   // Of the last stable exchange before any step or standstill. excess_error is the whole error of the reports.
   std::optional<LinkDelays> stable_delays_;
+  // Those with the least round trip, because stable ones can include a queue.
+  std::optional<LinkDelays> fastest_delays_;
   // The last exchange that had about the least round trip, and the last that repeated earlier ones.
   std::array<std::optional<RelativeInterval>, 2> references_;
   // When each was found, and by how much it moved the offset.
@@ -103,6 +110,9 @@ class WallClockClaim {
   Instant first_report_time_ = kDistantPast;
   Instant step_time_ = kDistantPast;
   Instant standstill_time_ = kDistantPast;
+  // The sample of that time, and how many of the last ones equal it.
+  OffsetInterval standstill_sample_;
+  size_t shifted_sample_count_ = 0;
   std::optional<OffsetInterval> last_sample_;
   // The part of steps_ that comes from standstills, which a change of the route can imitate.
   Duration standstill_sum_{};
@@ -112,6 +122,9 @@ class WallClockClaim {
   Duration deferred_standstill_{};
   // Causality allows the time after a step, which may be the correction of the time that accepted_ has.
   bool covers_last_report_ = false;
+  // The bounds have just moved, as by a standstill that the next exchanges will measure.
+  bool has_recent_move_ = false;
+  bool has_only_queue_shifts_ = false;
   bool is_report_contradicted_ = false;
   bool is_explained_by_route_change_ = false;
 };

@@ -7,6 +7,8 @@ namespace {
 
 // A new route explains a gain, and its first packets have often waited for a handshake or are replayed.
 constexpr Duration kInitialPeriod = 500ms;
+// Jitter and a queue that drains gain less than this multiple of the time between two packets.
+constexpr int kMinBurstFactor = 4;
 
 }  // namespace
 
@@ -45,7 +47,7 @@ Duration ArrivalGain::measure_route_gain(Instant now, Duration arrival_offset, R
   if (!last_offset_ || fastest.min - *last_offset_ >= kDeliveryDeadline) return {};
   // The packets that have waited through a standstill arrive together. The queue of a new route drains more slowly.
   const Duration gain = fastest.min - arrival_offset;
-  return gain > silence ? gain : 0us;
+  return gain > kMinBurstFactor * silence ? gain : 0us;
 }
 
 }  // namespace wovenline

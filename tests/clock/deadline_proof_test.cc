@@ -449,6 +449,25 @@ TEST_F(DeadlineProofTest, JitterIsNotTakenForAStandstill) {
     EXPECT_EQ(get_condition(index), ClockCondition::kHealthy) << index;
 }
 
+// The parameter is the time from the change to the standstill in milliseconds. Probes are about a second apart.
+class UnsettledRouteTest : public ClockNetworkTest, public testing::WithParamInterface<int> {};
+
+TEST_P(UnsettledRouteTest, StandstillAfterOneExchangeOnANewRouteLeavesNoFalseCredit) {
+  add_hosts(2);
+  set_link(0, 1, {380ms, 100ms, 5ms});
+  run_for(13s);
+  set_link(0, 1, {420ms, 140ms, 5ms});
+  run_for(GetParam() * 1ms);
+  freeze_host(1, 100ms);
+  run_for(5s);
+  Call& call = add_call({0, 1});
+  call.sender.access = call.receiver.access = {1ms};
+  run_for(3s);
+  EXPECT_LE(call.cost.value(), 25ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, UnsettledRouteTest, testing::Values(1600, 2000, 2400));
+
 TEST_F(DeadlineProofTest, StandstillAfterARouteHasLengthenedLeavesNoFalseCredit) {
   add_hosts(2);
   set_link(0, 1, {20ms});

@@ -32,6 +32,8 @@ constexpr std::chrono::seconds kFaultInterval = 6s;
 constexpr int kFaultCount = 4;
 // Two kernel bounds of up to 8 ms, the jitter of a trunk, and rounding.
 constexpr Duration kMaxCostWithCredit = 25ms;
+// Two kernel bounds of up to 8 ms and the jitter of a trunk hide a difference of this size.
+constexpr Duration kErrorResolution = 22ms;
 
 class RandomClockNetwork final : public ClockNetworkTest {
  public:
@@ -61,6 +63,8 @@ class RandomClockNetwork final : public ClockNetworkTest {
 
   // By how much a proven age was below the true one.
   Duration get_false_bound() const { return false_bound_; }
+  // The same for the packets whose error is of neither kind that is_undecidable accepts.
+  Duration get_decidable_false_bound() const { return decidable_false_bound_; }
   // Whether the last new calls had the credit of their trunk.
   bool has_credit() const { return has_credit_; }
   // Two routes with one round trip and other delays have the timestamps of a standstill, which the credit must cover.
@@ -72,14 +76,51 @@ class RandomClockNetwork final : public ClockNetworkTest {
 
   void check_cost(const Call& call, Duration /*send_time*/) override {
     const auto allowance = allowances_.find(&call);
-    const bool is_undecidable = allowance != allowances_.end() && now < allowance->second.end_time;
-    const Duration error = -call.cost.value_or(0us) - (is_undecidable ? allowance->second.error : 0us);
+    const bool has_allowance = allowance != allowances_.end() && now < allowance->second.end_time;
+    const Duration error = -call.cost.value_or(0us) - (has_allowance ? allowance->second.error : 0us);
+    if (error > decidable_false_bound_ && !is_undecidable(error)) {
+      if (decidable_false_bound_ == 0us) history_ << "; DECIDABLE at " << to_seconds(now) << " s";
+      decidable_false_bound_ = error;
+    }
     if (error <= false_bound_) return;
     if (false_bound_ == 0us) {
       history_ << "; FALSE at " << to_seconds(now) << " s for " << (call.sender.standbys.empty() ? "new" : "running");
       if (!call.route.empty()) history_ << " call " << call.route.front() << "-" << call.route.back();
     }
     false_bound_ = error;
+  }
+
+  // Whether a clock's error equals the delay that a route has moved to its other direction, or differs from another
+  // error by less than the resolution. undecidable_test.cc has the twins of both kinds, whose kernels are true.
+  bool is_undecidable(Duration false_bound) const {
+    for (const Duration error : clock_errors_) {
+      if (false_bound <= error + kErrorResolution && has_route_shift(error)) return true;
+      for (const Duration other_error : clock_errors_) {
+        if (false_bound <= error - other_error && error - other_error <= kErrorResolution) return true;
+      }
+    }
+    return false;
+  }
+  bool has_route_shift(Duration distance) const {
+    for (const TestDelays& first : routes_) {
+      for (const TestDelays& second : routes_) {
+        const Duration rise = second.forward - first.forward;
+        const Duration fall = first.reverse - second.reverse;
+        // A queue can account for this difference between the round trips.
+        const bool has_same_round_trip = std::chrono::abs(rise - fall) <= 20ms + (first.forward + first.reverse) / 10;
+        const auto [least, greatest] = std::minmax(rise, fall);
+        if (has_same_round_trip && least > 0us &&
+            OffsetInterval{least, greatest}.widen_by(kErrorResolution).contains(distance))
+          return true;
+      }
+    }
+    return false;
+  }
+  void record_kernel_differences() {
+    for (size_t first = 0; first < first_count_; ++first) {
+      for (size_t second = first_count_; second < hosts.size(); ++second)
+        clock_errors_.push_back(std::chrono::abs(hosts[first].wall_error - hosts[second].wall_error));
+    }
   }
 
   size_t draw_relay(bool is_second_region) {
@@ -108,9 +149,10 @@ class RandomClockNetwork final : public ClockNetworkTest {
       for (size_t second = first_count_; second < hosts.size(); ++second) set_link(first, second, trunk_);
     }
     const Duration round_trip_time = trunk_.forward + trunk_.reverse;
-    imitates_standstill_ |= std::ranges::any_of(
-        round_trip_times_, [&](Duration earlier) { return std::chrono::abs(earlier - round_trip_time) <= 20ms; });
-    round_trip_times_.push_back(round_trip_time);
+    imitates_standstill_ |= std::ranges::any_of(routes_, [&](const TestDelays& earlier) {
+      return std::chrono::abs(earlier.forward + earlier.reverse - round_trip_time) <= 20ms;
+    });
+    routes_.push_back(trunk_);
     history_ << "; trunk " << trunk_.forward / 1ms << "/" << trunk_.reverse / 1ms;
   }
 
@@ -153,6 +195,7 @@ class RandomClockNetwork final : public ClockNetworkTest {
   // Until a trunk has had a whole exchange, a link that opens now cannot know that the trunk's offset is stale.
   void freeze_relay(size_t index, Duration duration) {
     freeze_host(index, duration);
+    clock_errors_.push_back(duration);
     new_call_allowance_ = {duration, now + kExchangeLifetime};
   }
 
@@ -202,6 +245,7 @@ class RandomClockNetwork final : public ClockNetworkTest {
       if (fault == Fault::kReboot || fault == Fault::kRegionReboot || fault == Fault::kFalseReboot) reboot_relay(index);
       if (fault == Fault::kRelayStandstill) freeze_relay(index, error);
     }
+    record_kernel_differences();
   }
 
   // Each second, two calls start that have no history and almost no access delay, which would hide an error.
@@ -235,12 +279,15 @@ class RandomClockNetwork final : public ClockNetworkTest {
 
   size_t first_count_ = 0;
   TestDelays trunk_;
-  std::vector<Duration> round_trip_times_;
+  std::vector<TestDelays> routes_;
+  // The standstills of relays, and all differences that the kernels of the two regions have had.
+  std::vector<Duration> clock_errors_{0us};
   std::vector<Call*> running_calls_;
   std::map<const Call*, Allowance> allowances_;
   Allowance new_call_allowance_;
   Duration replay_time_ = 24h;
   Duration false_bound_{};
+  Duration decidable_false_bound_{};
   bool has_credit_ = false;
   bool imitates_standstill_ = false;
   std::ostringstream history_;
@@ -255,6 +302,7 @@ struct CaseResults {
   uint64_t case_count = 0;
   // One line for each such case.
   std::string false_bounds;
+  std::string decidable_false_bounds;
   std::string cases_without_credit;
   Duration max_false_bound{};
   // Without credit, and not in cases_without_credit.
@@ -271,6 +319,7 @@ CaseResults play_cases(Fault last_fault) {
       results.false_bounds +=
           "false by " + std::to_string(network.get_false_bound() / 1us) + " us: " + network.get_history() + "\n";
     }
+    if (network.get_decidable_false_bound() > 0us) results.decidable_false_bounds += network.get_history() + "\n";
     if (network.has_credit()) continue;
     if (network.imitates_standstill()) {
       ++results.imitated_standstill_count;
@@ -325,8 +374,8 @@ TEST(RandomClockFaultTest, StandstillsBesideOtherChangesGiveNoFalseBound) {
 
 // The tolerances of a step and a standstill, or of two standstills, add up to the size of one of them.
 TEST(RandomClockFaultTest, StandstillsThatOtherChangesNearlyCancelGiveNoFalseBound) {
-  expect_no_false_bound({203'316, 405'019, 1'007'054, 2'010'252, 2'014'156, 2'035'941, 2'048'030, 2'084'682, 3'022'397,
-                         4'007'261, 4'014'634, 5'070'721},
+  expect_no_false_bound({203'316, 405'019, 1'007'054, 2'010'252, 2'014'156, 2'035'941, 2'048'030, 2'073'864, 2'084'682,
+                         3'022'397, 4'007'261, 4'014'634, 5'070'721},
                         Fault::kRelayStandstill);
 }
 
@@ -340,6 +389,20 @@ TEST(RandomClockFaultTest, WideReportDoesNotEndABaseline) {
   expect_no_false_bound({300'104, 301'047, 301'252, 302'259, 302'742}, Fault::kFalseReboot);
 }
 
+// A report is as wide as a trunk's round trip for a while, and then narrows to a false time.
+TEST(RandomClockFaultTest, WideReportDoesNotCancelAStepOrAStandstill) {
+  expect_no_false_bound({301'216, 301'903, 302'554, 302'606, 302'772, 302'849, 303'209, 305'161, 305'262, 316'614,
+                         9'009'413, 9'042'797, 9'051'316, 9'058'448},
+                        Fault::kFalseReboot);
+}
+
+// Only some of a trunk's shifts are standstills, or a step seems impossible until a standstill has been measured.
+TEST(RandomClockFaultTest, StepsAndStandstillsBesideRouteChangesGiveNoFalseBound) {
+  expect_no_false_bound(
+      {302'637, 303'119, 306'371, 309'308, 312'665, 312'911, 315'858, 324'070, 329'726, 339'398, 9'006'952},
+      Fault::kFalseReboot);
+}
+
 // One case of each kind that undecidable_test.cc shows to have the timestamps of true clocks.
 TEST(RandomClockFaultTest, UndecidableSeedsHaveAFalseBoundOfUnder40Milliseconds) {
   for (const uint64_t seed : {1'012'440, 2'097'964}) {
@@ -351,7 +414,7 @@ TEST(RandomClockFaultTest, UndecidableSeedsHaveAFalseBoundOfUnder40Milliseconds)
 
 // The timestamps are those of a route that moves delay to the other direction, and later moves about as much back.
 TEST(RandomClockFaultTest, UndecidableStandstillsThatRoughlyUndoARouteChangeHaveAFalseBoundOfUnder60Milliseconds) {
-  for (const uint64_t seed : {1'018'538, 2'052'454, 2'073'864, 2'083'410}) {
+  for (const uint64_t seed : {1'018'538, 2'052'454, 2'083'410}) {
     const RandomClockNetwork network(seed, Fault::kRelayStandstill);
     ASSERT_LT(network.get_false_bound(), 60ms);
     report_expected_failure(network.get_false_bound() > 0us, network.get_history());
@@ -362,10 +425,21 @@ TEST(RandomClockFaultTest, UndecidableStandstillsThatRoughlyUndoARouteChangeHave
 TEST(RandomClockFaultTest, FalseKernelsRarelyGiveAFalseBound) {
   const CaseResults results = play_cases(Fault::kFalseReboot);
   const auto false_count = static_cast<uint64_t>(std::ranges::count(results.false_bounds, '\n'));
+  expect_no_case(results.decidable_false_bounds);
   EXPECT_LE(false_count, results.case_count / 40) << results.false_bounds;
   // Half of the greatest difference between a trunk's delays.
   EXPECT_LE(results.max_false_bound, 175ms) << results.false_bounds;
-  report_expected_failure(false_count > 0, "false kernels with further faults:\n" + results.false_bounds);
+  if (false_count > 0) report_expected_failure(true, "false kernels with further faults:\n" + results.false_bounds);
+}
+
+// A false reboot and a false step that match a route change, and a step that nearly matches a standstill.
+TEST(RandomClockFaultTest, UndecidableFalseKernelsHaveAFalseBoundOfUnder30Milliseconds) {
+  for (const uint64_t seed : {301'357, 302'959, 302'083}) {
+    const RandomClockNetwork network(seed, Fault::kFalseReboot);
+    ASSERT_LT(network.get_false_bound(), 30ms);
+    ASSERT_EQ(network.get_decidable_false_bound(), 0us);
+    report_expected_failure(network.get_false_bound() > 0us, network.get_history());
+  }
 }
 
 }  // namespace

@@ -59,14 +59,23 @@ class TwinCall : public ClockNetworkTest {
   Duration get_proven_age() const { return proven_age_; }
 
  protected:
-  TwinCall(const TestDelays& trunk, Duration wall_error) {
+  TwinCall(const TestDelays& trunk, Duration wall_error, std::optional<Duration> error_bound = 2ms) {
     add_hosts(2);
     for (Host& host : hosts) host.clock.rate_error_ppm = 0;
     hosts[1].wall_error = wall_error;
+    hosts[1].error_bound = error_bound;
     set_link(0, 1, trunk);
     run_for(3s);
     call = &add_call({0, 1});
     run_for(10s);
+  }
+
+  // The new call has no retained bound.
+  void replace_call(const TestDelays& sender_access, const TestDelays& receiver_access) {
+    call->route.clear();
+    call = &add_call({0, 1});
+    call->sender.access = sender_access;
+    call->receiver.access = receiver_access;
   }
 
   Call* call = nullptr;
@@ -196,8 +205,8 @@ TEST(UndecidableStandstillTest, CallThatStartsBeforeATrunksNextExchangeGetsThePr
                           "a call that starts just after a relay's standstill has a false bound");
 }
 
-// Both delays of the trunk grow by 40 ms. Before that has settled, host 1 stands still for 200 ms, or as much delay
-// moves out of the direction toward it.
+// Both delays of the trunk grow by 40 ms. Before an exchange has measured that, host 1 stands still for 200 ms, or as
+// much delay moves out of the direction toward it.
 class UnsettledTwin final : public TwinCall {
  public:
   explicit UnsettledTwin(bool stands_still) : TwinCall({380ms, 100ms}, 0ms) {
@@ -220,33 +229,177 @@ TEST(UndecidableStandstillTest, StandstillSoonAfterARouteChangeGetsTheProofOfAno
                           "K1007: a standstill soon after a change of the round trip leaves a false bound");
 }
 
-// The trunk moves 100 ms of delay toward host 1. Then it moves them back, or host 1 stands still for as long.
+void expect_same_false_credit(const TwinCall& true_network, const TwinCall& false_network, Duration error,
+                              std::string_view description) {
+  EXPECT_GE(true_network.get_proven_age(), true_network.get_true_age());
+  EXPECT_NEAR(to_milliseconds(false_network.get_proven_age()), to_milliseconds(true_network.get_proven_age()), 1);
+  EXPECT_LE(false_network.get_true_age() - false_network.get_proven_age(), error);
+  report_expected_failure(false_network.get_proven_age() < false_network.get_true_age(), description);
+}
+
+struct RouteHistory {
+  std::vector<TestDelays> routes;
+  Duration shift{};
+};
+
+// After the routes, the trunk moves shift out of the direction toward host 1, or host 1 stands still for as long.
 class ReturningTwin final : public TwinCall {
  public:
-  explicit ReturningTwin(bool stands_still) : TwinCall({230ms}, 0ms) {
+  ReturningTwin(const RouteHistory& history, bool stands_still) : TwinCall(history.routes.front(), 0ms) {
     call->route.clear();
-    set_link(0, 1, {330ms, 130ms});
-    run_for(10s);
-    if (stands_still) {
-      freeze_host(1, 100ms);
-    } else {
-      set_link(0, 1, {230ms});
+    for (const TestDelays& route : history.routes) {
+      set_link(0, 1, route);
+      run_for(10s);
     }
-    run_for(6s);
-    call = &add_call({0, 1});
-    call->sender.access = call->receiver.access = {1ms};
+    if (stands_still) {
+      freeze_host(1, history.shift);
+    } else {
+      set_link(0, 1, {history.routes.back().forward - history.shift, history.routes.back().reverse + history.shift});
+    }
+    run_for(8s);
+    replace_call({1ms}, {1ms});
     run_for(2s);
   }
 };
 
 TEST(UndecidableStandstillTest, StandstillThatUndoesARouteChangeGetsTheProofOfTheReturningRoute) {
-  const ReturningTwin returned(false);
-  const ReturningTwin frozen(true);
-  EXPECT_GE(returned.get_proven_age(), returned.get_true_age());
-  EXPECT_LE(returned.get_proven_age(), returned.get_true_age() + 10ms);
-  EXPECT_NEAR(to_milliseconds(frozen.get_proven_age()), to_milliseconds(returned.get_proven_age()), 1);
-  report_expected_failure(frozen.get_proven_age() < frozen.get_true_age(),
-                          "a standstill that undoes a route change leaves a bound that is false by 100 ms");
+  // The last three are seeds 1018538, 2052454 and 2083410 of RandomClockFaultTest.
+  for (const RouteHistory& history : {RouteHistory{{{230ms}, {330ms, 130ms}}, 100ms},
+                                      {{{74ms, 62ms}, {122ms, 17ms}}, 40ms},
+                                      {{{11ms, 69ms}, {71ms, 11ms}, {210ms, 37ms}}, 60ms},
+                                      {{{70ms}, {125ms, 19ms}, {73ms, 40ms}}, 60ms}}) {
+    const ReturningTwin returned(history, false);
+    EXPECT_LE(
+        returned.get_proven_age(),
+        std::max(returned.get_true_age(), (history.routes.back().forward + history.routes.back().reverse) / 2 + 2ms) +
+            10ms);
+    expect_same_false_credit(returned, ReturningTwin(history, true), history.shift,
+                             "a standstill that undoes a route change leaves a false bound");
+  }
+}
+
+// Host 1's kernel steps forward by 100 ms. That corrects a standstill, or is false after a route has imitated one.
+class CorrectedTwin final : public TwinCall {
+ public:
+  explicit CorrectedTwin(bool stands_still) : TwinCall({130ms, 330ms}, 0ms) {
+    call->route.clear();
+    if (stands_still) {
+      freeze_host(1, 100ms);
+    } else {
+      set_link(0, 1, {30ms, 430ms});
+    }
+    run_for(8s);
+    hosts[1].wall_error += 100ms;
+    run_for(8s);
+    call = &add_call({1, 0});
+    call->sender.access = call->receiver.access = {1ms};
+    run_for(2s);
+  }
+};
+
+TEST(UndecidableStepTest, FalseStepThatMatchesARouteChangeGetsTheProofOfACorrectedStandstill) {
+  expect_same_false_credit(CorrectedTwin(true), CorrectedTwin(false), 100ms,
+                           "a false step that matches a route change leaves a false bound");
+}
+
+TEST(UndecidableStandstillTest, StandstillWithinTheResolutionGetsTheProofOfASmallRouteChange) {
+  class SmallShiftTwin final : public TwinCall {
+   public:
+    explicit SmallShiftTwin(bool stands_still) : TwinCall({330ms, 130ms}, 0ms) {
+      if (stands_still) {
+        hosts[1].clock.origin -= 9ms;
+        hosts[1].wall_error -= 9ms;
+      } else {
+        set_link(0, 1, {321ms, 139ms});
+      }
+      run_for(8s);
+      replace_call({100us}, {100us});
+      run_for(2s);
+    }
+  };
+  expect_same_false_credit(SmallShiftTwin(false), SmallShiftTwin(true), 9ms,
+                           "a standstill of 9 ms leaves a false bound");
+}
+
+// The remaining pairs have timely audio that the proof must discard.
+
+// Each caller's link takes 100 ms in each direction, or shift more in the direction of the audio.
+class LongAccessTwin final : public TwinCall {
+ public:
+  explicit LongAccessTwin(Duration shift) : TwinCall({5ms}, 0ms) {
+    replace_call({100ms + shift, 100ms - shift}, {100ms - shift, 100ms + shift});
+    run_for(5s);
+  }
+};
+
+TEST(UndecidableDiscardTest, LongAccessLinksGetTheProofOfAsymmetricOnes) {
+  expect_same_proof(LongAccessTwin(0ms), LongAccessTwin(100ms), 7ms);
+}
+
+// Host 1's kernel is behind by error, and has that error_bound. The trunk has moved as much delay toward it.
+class ImpreciseTwin final : public TwinCall {
+ public:
+  ImpreciseTwin(Duration error, std::optional<Duration> error_bound)
+      : TwinCall({230ms + error, 230ms - error}, -error, error_bound) {}
+};
+
+TEST(UndecidableDiscardTest, ImpreciseKernelGetsTheProofOfOneThatHasItsWholeError) {
+  expect_same_proof(ImpreciseTwin(0ms, std::nullopt), ImpreciseTwin(230ms, std::nullopt));
+  expect_same_proof(ImpreciseTwin(0ms, 200ms), ImpreciseTwin(200ms, 200ms));
+}
+
+// Host 1 reboots, and is then behind by error. Meanwhile the trunk's round trip has grown.
+class RebootedTwin final : public TwinCall {
+ public:
+  explicit RebootedTwin(Duration error) : TwinCall({100ms}, 0ms) {
+    call->route.clear();
+    set_link(0, 1, {230ms + error, 230ms - error});
+    hosts[1].wall_error = -error;
+    reboot_host(1);
+    run_for(10s);
+    replace_call({20ms}, {20ms});
+    run_for(3s);
+  }
+};
+
+TEST(UndecidableDiscardTest, TrueKernelThatRebootsOntoAnotherRouteGetsTheProofOfAFalseOne) {
+  expect_same_proof(RebootedTwin(0ms), RebootedTwin(230ms));
+}
+
+// Queues stand in both directions of both callers' links for ten minutes. The callers' clocks drift apart by twice
+// rate_error_ppm, and as much of each queue moves into the direction of the audio.
+class DriftingTwin final : public TwinCall {
+ public:
+  explicit DriftingTwin(int rate_error_ppm) : TwinCall({20ms}, 0ms) {
+    replace_call({10ms}, {10ms});
+    call->sender.clock.rate_error_ppm = rate_error_ppm;
+    call->receiver.clock.rate_error_ppm = -rate_error_ppm;
+    run_for(2s);
+    for (int second = 0; second < 600; ++second) {
+      const Duration shift = second * rate_error_ppm * 1us;
+      call->sender.access = {135ms + shift, 135ms - shift};
+      call->receiver.access = {135ms - shift, 135ms + shift};
+      run_for(1s);
+    }
+  }
+};
+
+TEST(UndecidableDiscardTest, StandingQueuesGetTheProofOfOnesThatMoveWithTheDrift) {
+  expect_same_proof(DriftingTwin(0), DriftingTwin(100), 30ms);
+}
+
+// The trunk's least delays are 190 and 300 ms, or 245 ms each way beside a kernel that is 55 ms behind.
+class QueuedTrunkTwin final : public TwinCall {
+ public:
+  explicit QueuedTrunkTwin(Duration error) : TwinCall({190ms + error, 300ms - error}, -error) {}
+};
+
+TEST(UndecidableDiscardTest, TrunkThatOpensBehindUnequalQueuesGetsTheProofOfASymmetricOne) {
+  const QueuedTrunkTwin queued(0ms);
+  const QueuedTrunkTwin symmetric(55ms);
+  EXPECT_NEAR(to_milliseconds(queued.get_proven_age()), to_milliseconds(symmetric.get_proven_age()), 1);
+  EXPECT_GE(symmetric.get_proven_age(), symmetric.get_true_age());
+  EXPECT_LE(symmetric.get_proven_age(), symmetric.get_true_age() + 47ms);
 }
 
 }  // namespace
