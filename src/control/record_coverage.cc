@@ -26,12 +26,37 @@ void add_gap(RelayCoverage& coverage, const CoverageGap& gap) {
              std::max(total.down_time, part.down_time)};
   };
   std::vector<CoverageGap>& gaps = coverage.gaps;
-  if (!gaps.empty() && gaps.back().span.overlaps(gap.span)) return merge_gaps(gaps.back(), gap);
+  // A gap of another kind is kept apart, because their union would have the more severe kind throughout.
+  if (!gaps.empty() && gaps.back().span.overlaps(gap.span) && gaps.back().is_crash == gap.is_crash &&
+      gaps.back().incarnation == gap.incarnation) {
+    const uint64_t first_number = gaps.back().first_number;
+    merge_gaps(gaps.back(), gap);
+    gaps.back().incarnation = gap.incarnation;
+    gaps.back().first_number = first_number;
+    gaps.back().end_number = gap.end_number;
+    return;
+  }
   if (gaps.size() == kMaxGapCount) {
     merge_gaps(gaps[1], gaps[0]);
     gaps.erase(gaps.begin());
   }
   gaps.push_back(gap);
+}
+
+// A report that a peer forwards starts at that peer's position, so the relay may still send the records before it.
+// The records from preceding.end_number to end_number have arrived.
+void shrink_gaps(RelayCoverage& coverage, uint64_t incarnation, const RelayRecordStream::Expectation& preceding,
+                 uint64_t end_number) {
+  for (auto gap = coverage.gaps.begin(); gap != coverage.gaps.end();) {
+    const bool is_affected = gap->incarnation == incarnation;
+    if (is_affected && preceding.end_number <= gap->first_number) {
+      gap->first_number = std::max(gap->first_number, end_number);
+    } else if (is_affected && preceding.end_number < gap->end_number && end_number >= gap->end_number) {
+      gap->end_number = preceding.end_number;
+      gap->span.end_time = std::min(gap->span.end_time, preceding.record_time);
+    }
+    gap = is_affected && gap->first_number >= gap->end_number ? coverage.gaps.erase(gap) : gap + 1;
+  }
 }
 
 Instant subtract_duration(Instant time, Duration duration) { return std::max(time - duration, kDistantPast); }
@@ -181,12 +206,13 @@ void RecordCoverage::add_range(Instant now, Instant send_time, const LoadReport&
   const RecordRange& range = report.record_range.value();
   const uint64_t end_number = range.first_number + report.ended_calls.size() + report.status_changes.size();
   const RelayRecordStream::Expectation preceding{now, range.first_number, send_time - range.preceding_age};
+  shrink_gaps(relays_.at(report.contact.id), report.incarnation, preceding, end_number);
   raise_position(stream.position, range.first_number, preceding.record_time);
   raise_position(stream.position, end_number, now);
   stream.leader_contact_time = send_time - range.leader_contact_duration;
   stream.later_ranges.push_back({range.first_number, end_number, send_time - range.complete_age, range.is_last});
   if (range.first_number <= stream.next_number) return merge_ranges(stream);
-  // An earlier process of this node has acknowledged those records, so the relay does not repeat them.
+  // An earlier process of this node may have acknowledged those records, and then the relay does not repeat them.
   if (preceding.record_time <= start_time_) return skip_records(stream, preceding);
   stream.expectations.push_back(preceding);
   if (stream.expectations.size() > kMaxExpectationCount) skip_records(stream, preceding);
@@ -194,7 +220,10 @@ void RecordCoverage::add_range(Instant now, Instant send_time, const LoadReport&
 
 void RecordCoverage::skip_records(RelayRecordStream& stream, RelayRecordStream::Expectation expectation) {
   add_gap(relays_.at(stream.position.relay),
-          {{subtract_duration(stream.complete_time, kMaxRecordDelay), expectation.record_time}});
+          {.span = {subtract_duration(stream.complete_time, kMaxRecordDelay), expectation.record_time},
+           .incarnation = stream.position.incarnation,
+           .first_number = stream.next_number,
+           .end_number = expectation.end_number});
   if (expectation.record_time > start_time_) ++loss_count_;
   stream.next_number = std::max(stream.next_number, expectation.end_number);
   merge_ranges(stream);

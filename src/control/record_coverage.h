@@ -22,6 +22,10 @@ struct CoverageGap {
   bool is_crash = false;
   // From this time on, the relay neither reported nor was reached by another.
   Instant down_time = kNever;
+  // If this is set, the gap ends once that process's records in the range below have arrived. The three are not saved.
+  std::optional<uint64_t> incarnation;
+  uint64_t first_number = 0;
+  uint64_t end_number = 0;
 
   auto tie_fields() {
     return std::tuple(field<1>(span.start_time), field<2>(span.end_time), field<3>(is_crash), field<4>(down_time));

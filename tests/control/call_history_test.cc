@@ -411,6 +411,61 @@ TEST(RecordCoverageTest, ExpiredRelayThatIsReachedAgainIsALossOnlyIfItEndsWithou
   EXPECT_EQ(coverage.get_loss_count(), 1);
 }
 
+// K1184. The node has restarted, and relay 1 has run for an hour. Its record n is from n seconds after kRecordTime.
+class RestartedCoverageTest : public testing::Test {
+ protected:
+  static constexpr Instant kStartTime{2h};
+  static constexpr Instant kRecordTime = kStartTime - 20s;
+
+  RestartedCoverageTest() {
+    const RelayRecordStream stream{.position = {1, 7, 10}, .next_number = 10, .complete_time = kRecordTime + 9s};
+    coverage.restore_relays({{.relay = 1, .incarnation = 7, .streams = {stream}}});
+  }
+
+  void report_records(uint64_t first_number, uint64_t end_number, uint64_t incarnation = 7) {
+    LoadReport report{.contact = {1}, .incarnation = incarnation};
+    report.ended_calls.resize(end_number - first_number);
+    report.record_range = {.first_number = first_number,
+                           .uptime = incarnation == 7 ? Duration{1h} : Duration{},
+                           .preceding_age = now - (kRecordTime + static_cast<int64_t>(first_number) * 1s - 1s)};
+    registry.record_report(now, report, 0);
+    coverage.add_report(now, report, registry);
+  }
+
+  const std::vector<CoverageGap>& get_gaps() const { return coverage.find_relay(1)->gaps; }
+
+  Instant now = kStartTime + 1s;
+  RelayRegistry registry;
+  RecordCoverage coverage{kStartTime};
+};
+
+TEST_F(RestartedCoverageTest, ForwardedReportThatOvertakesTheBacklogLeavesNoGap) {
+  report_records(16, 17);
+  report_records(10, 13);
+  EXPECT_EQ(get_gaps().size(), 1);
+  report_records(13, 17);
+  EXPECT_TRUE(get_gaps().empty());
+}
+
+TEST_F(RestartedCoverageTest, RecordsThatTheEarlierProcessLostRemainAGap) {
+  report_records(16, 17);
+  report_records(12, 17);
+  // Those of another process have the same numbers.
+  report_records(0, 17, 8);
+  ASSERT_FALSE(get_gaps().empty());
+  EXPECT_FALSE(get_gaps().front().is_crash);
+  EXPECT_EQ(get_gaps().front().span.end_time, kRecordTime + 11s);
+}
+
+TEST_F(RestartedCoverageTest, CrashOfTheRelayDoesNotExtendTheSpanOfMissedRecords) {
+  report_records(20, 21);
+  now += 30s;
+  report_records(0, 0, 8);
+  ASSERT_EQ(get_gaps().size(), 2);
+  EXPECT_EQ(get_gaps().front().span.end_time, kRecordTime + 19s);
+  EXPECT_TRUE(get_gaps().back().is_crash);
+}
+
 // Each call fails over, as in a restart of the fleet.
 TEST(CallHistoryTableTest, TableHoldsEveryAdmittedCallAndCountsAnOverflow) {
   constexpr size_t kMaxCalls = 10'000;
