@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/random.h"
+#include "support/expected_failure.h"
 #include "wire/message_codec.h"
 
 namespace wovenline {
@@ -102,6 +103,18 @@ TEST_F(MessageChannelTest, LargestMessageIsFastAfterAnOutage) {
   }
 }
 
+// K1182.
+TEST_F(MessageChannelTest, RateRecoversAfterThePathHasLookedNarrow) {
+  loss_fraction = 1;
+  sender.queue_message(ByteVector(4000));
+  for (int step = 0; step < 120; ++step) {
+    if (step == 15) loss_fraction = 0;
+    sender.set_path_narrow(now, step < 25);
+    run_for(100ms);
+  }
+  EXPECT_EQ(results.size(), 1);
+}
+
 TEST_F(MessageChannelTest, JitterDoesNotHoldTheRateAtItsMinimum) {
   max_delay = 60ms;
   for (int index = 0; index < 20; ++index) {
@@ -111,6 +124,26 @@ TEST_F(MessageChannelTest, JitterDoesNotHoldTheRateAtItsMinimum) {
     ASSERT_EQ(results.size(), index + 1);
     run_for(15s);
   }
+}
+
+// K1187.
+TEST_F(MessageChannelTest, SingleDelayedRoundTripsDoNotSlowTheLargestMessage) {
+  max_delay = 60ms;
+  for (int index = 0; index < 20; ++index) {
+    sender.queue_message(ByteVector(kMaxDataMessageSize));
+    run_for(5s);
+    ASSERT_EQ(results.size(), index + 1);
+    run_for(15s);
+  }
+}
+
+TEST_F(MessageChannelTest, HeavyJitterIsExpectedToSlowTheLargestMessage) {
+  max_delay = 100ms;
+  sender.queue_message(ByteVector(kMaxDataMessageSize));
+  run_for(5s);
+  report_expected_failure(results.empty(), "K1187: 80 ms of jitter each way is taken for a queue, and slows messages");
+  run_for(16s);
+  EXPECT_EQ(results.size(), 1);
 }
 
 TEST_F(MessageChannelTest, DeliveryIsConfirmedOnlyAfterTheApplicationHasTheMessageEvenIfThatConfirmationIsLost) {

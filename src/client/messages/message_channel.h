@@ -20,8 +20,8 @@ class MessageChannel {
   std::optional<MessageResult> pop_result() { return sender_ ? sender_->pop_result() : std::nullopt; }
   bool has_result() const { return sender_ && sender_->has_result(); }
   void abandon_all_messages();
-  void set_path_narrow(bool is_narrow) {
-    if (sender_) sender_->set_path_narrow(is_narrow);
+  void set_path_narrow(Instant now, bool is_narrow) {
+    if (sender_) sender_->set_path_narrow(now, is_narrow);
   }
   // See MessageReceiver for both.
   std::optional<ByteVector> peek_message();

@@ -8,6 +8,8 @@ constexpr Duration kRepeatTimeout = 2 * kDeliveryDeadline;
 // Jitter and random loss lower the rate to the first of these. A link that audio nearly fills needs the second.
 constexpr DataRate kMinRate = kMaxDataRate * 0.125;
 constexpr DataRate kMinYieldingRate = DataRate::from_kbit_s(1);
+// The estimate of a link that audio nearly fills rarely lapses for this long.
+constexpr Duration kNarrowPathHoldTime = 2s;
 // Jitter rarely delays this many round trips in a row.
 constexpr int kStandingQueueSampleCount = 4;
 constexpr DataRate kMinRateIncrease = kMinYieldingRate * 0.25;
@@ -33,6 +35,15 @@ std::optional<DataMessageId> MessageSender::queue_message(Bytes bytes) {
   pending_size_ += bytes.size();
   messages_.push_back({++last_message_id_, {bytes.begin(), bytes.end()}});
   return last_message_id_;
+}
+
+// An outage or a short dip also makes a link look narrow. At kMinYieldingRate, the increases would take minutes.
+void MessageSender::set_path_narrow(Instant now, bool is_narrow) {
+  is_path_narrow_ = is_narrow;
+  if (is_narrow) narrow_time_ = now;
+  if (rate_ >= kMinRate || now - narrow_time_ < kNarrowPathHoldTime) return;
+  rate_ = kMinRate;
+  next_send_time_ = std::min(next_send_time_, now);
 }
 
 // The first segment is repeated even if it has arrived, because its final acknowledgement may be lost.
@@ -103,8 +114,7 @@ void MessageSender::record_round_trip(Instant now, Instant send_time) {
     rate_ = std::min(std::max(increased_rate, rate_ + kMinRateIncrease), kMaxDataRate);
     return;
   }
-  if (++delayed_sample_count_ >= kStandingQueueSampleCount || is_path_narrow_ || !has_reduced_rate_)
-    reduce_rate(now, send_time);
+  if (++delayed_sample_count_ >= kStandingQueueSampleCount || is_path_narrow_) reduce_rate(now, send_time);
 }
 
 // A segment from before the last reduction does not show its effect.

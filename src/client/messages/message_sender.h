@@ -21,7 +21,7 @@ class MessageSender {
   Instant get_next_timeout() const;
   void record_acknowledgement(Instant now, const DataAcknowledgement& acknowledgement);
   // While audio nearly fills an access link of the path, a queue or a loss lowers the rate sooner and further.
-  void set_path_narrow(bool is_narrow) { is_path_narrow_ = is_narrow; }
+  void set_path_narrow(Instant now, bool is_narrow);
   // The receiver is gone. Ends the messages of which it may have a part.
   void abandon_started_messages();
   void abandon_all_messages();
@@ -62,6 +62,8 @@ class MessageSender {
   DataRate rate_ = kInitialMessageRate;
   bool has_reduced_rate_ = false;
   bool is_path_narrow_ = false;
+  // When is_path_narrow_ was last true.
+  Instant narrow_time_ = kDistantPast;
   // Of consecutive round trips.
   int delayed_sample_count_ = 0;
   Instant next_send_time_ = kDistantPast;
