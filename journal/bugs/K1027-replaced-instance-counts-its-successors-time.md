@@ -13,3 +13,6 @@ gave its participant 1,634 lost packets in place of 150, a gap of 33 s, and 7 ba
 
 **What remains.** An instance that is closed while it is offline, or that shares no relay with its successor, gets no such notice before it sends its counts (the expected failure `InstanceOrderTest.OutageOfAClosedInstanceIsExpected*`).
 A control node could scale the estimate by the overlap of the two lifetimes, but it has no times for the gap, the windows and the freezes. That was not built.
+
+An instance that closes offline has no evidence of its successor, so `wovenline_close_call` must return the estimate. `quality` is documented as the sum of those results, and a model-run checker of a recorded mesh requires that.
+A correction at a relay or a control node would break that equality, so it was not built either. The excess packets are all in `estimated_packets`.

@@ -23,4 +23,4 @@ Tests: `HangUpAfterLongOutageTest` (four of its seven failed before; the others 
 - While the caller is offline, no other node has received anything that depends on the close. A process that exits in that time takes the only copy with it, since the SDK writes no files. `peer_silent` is true in both cases.
   A crash in the same outage gives every other node the same input, and must not give `call_ended`. `HangUpTest.IsExpectedToBeLostIfTheProcessExitsOffline` is the expected failure.
 - The peer learns of the close up to 30 s after the outage, and more if relays of the ticket are down.
-- A peer that has restarted, and has heard no instance yet, accepts the late close even if a successor is offline at that moment. That successor's return withdraws it.
+- A peer that has restarted, and has heard no instance yet, accepts the late close if a successor has been [offline for 3 minutes](K1185-late-hang-up-ends-an-offline-successors-call.md). That successor's return withdraws it.

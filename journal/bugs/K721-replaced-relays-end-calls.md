@@ -37,3 +37,7 @@ Rejected from reading: clearing the old SDK's stale rows by sending their contac
 ## Independent test
 
 It held through two rolling replacements by SIGTERM and SIGKILL, with TLS, loss and muting, with gaps of up to 350 ms. A hang-up during an outage still failed to reach the new relays, which is a fault of the SDK's close.
+
+## No expected failure
+
+What remains is in the code of the SDK of 0.3.0, which no relay can change. The simulator and `MemoryMesh` link only the current SDK, and CI builds no earlier release, so no test there can show it.

@@ -29,3 +29,7 @@ only the routes are fixed for it, and relays of 0.3.0 do not send the field. The
 ## Independent test
 
 It held for regions 70 to 170 ms away and for muted, TLS and lossy callers, and found [K837](K837-stop-after-a-policy-drain.md).
+
+## No expected failure
+
+What remains is in the code of the SDK of 0.3.0, which no relay can change. The simulator and `MemoryMesh` link only the current SDK, and CI builds no earlier release, so no test there can show it.

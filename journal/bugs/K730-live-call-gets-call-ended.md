@@ -40,5 +40,16 @@ A model-run test of that fix still got `call_ended` in 36 of 40 calls of three k
 
 **Test.** `HangUpBesideSuccessorTest`, whose cases with a successor failed without the respective fix.
 
-**What remains.** A successor that is slower than the closing instance, dials over TLS, or is offline. Until its first datagram arrives, every node has the same input as in an ordinary hang-up, so any hold only moves the bound
+## Over TLS
+
+A successor on the closing caller's network waits 300 ms for UDP too, so it was always slower than the hold. A closing report over TLS now adds that time and the further round trips. The hold also ignored that report's round trip
+when a stored copy of the hang-up followed it, which undid the fix for `max_access_asymmetry_ms`.
+
+**Cost.** `call_ended` follows a hang-up over TLS by 400 to 600 ms.
+
+**Test.** `HangUpTest.IsNotReportedOverTls*`, which failed without either change.
+
+**What remains.** A successor that is slower than the closing instance, is offline, or alone dials over TLS. Until its first datagram arrives, every node has the same input as in an ordinary hang-up, so any hold only moves the bound
 (the expected failure `HangUpTest.IsExpectedToBeReportedIfAnotherProcessHasJustOpenedTheCall`). A TURN client's session has no hold, but its `call_ended` reaches no application.
+
+Relays order two instances' locations without the transit delay. By reasoning, that adds no case: an instance first publishes after 450 ms of silence, so one that opens after the close is later by more than a usable path's delay.

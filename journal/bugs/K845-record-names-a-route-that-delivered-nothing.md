@@ -22,3 +22,6 @@ that was not traced. And receipts do not name transit relays: 2 of 216 records o
 **Cost.** A route is listed up to a heartbeat later, so one that is used for about a second can be missing. A route around a relay that a caller avoids has no probes, and is listed as before.
 
 **Tests.** `HangUpAtStandbyTest.RecordsNoRouteThatWasFirstUsedAfterThePeersClose`, and `RecordedRouteTest`, whose case of a failed transit relay failed without the last fix.
+
+**What remains.** After a trunk's cut, a route that had delivered for up to 600 ms at the close was missing (the expected failure `RecordedRouteTest.BrieflyUsedRoute*`). Listing a route at its first heartbeat, if a probe since the previous one was answered,
+closed that and passed the other tests. But that probe and the heartbeat's receipt can both precede the route's use, so a record could again name a route that delivered nothing. It was not kept.

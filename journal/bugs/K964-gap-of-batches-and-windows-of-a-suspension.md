@@ -29,5 +29,12 @@ A running total of the paused time was rejected on paper. It would be in every r
 
 **Tests.** `PausingSenderTest`. Its cases of a suspension and of mutes failed without the fix.
 
-**What remains.** If DTX first starts within an outage, its packets count as contiguous, so too few windows are bad (the expected failure `PausingSenderTest.WindowsAreExpected*`). The window in which an outage ends is bad even if
-the loss was earlier. An SDK of 0.3.0 and a TURN client list no pauses.
+## DTX that first starts in an outage
+
+Its packets counted as contiguous, so too few of 7 windows were bad. Reports now give the age of the sender's first short pause, if the peer may have missed it, and the receiver restores the windows.
+
+**Cost.** Up to 6 bytes in the reports of that outage and of the 3 s after it.
+
+**Test.** `PausingSenderTest.EachWindowIsBadIfDtxFirstStartsInAnOutage`, which was an expected failure.
+
+**What remains.** The window in which an outage ends is bad even if the loss was earlier. An SDK of 0.3.0 and a TURN client list no pauses. `MemoryMesh` runs only this release's SDK, so no test shows that.

@@ -7,6 +7,8 @@ namespace wovenline {
 
 // The usual interval of audio packets, assumed until the peer's is measured.
 inline constexpr Duration kAssumedAudioInterval = 20ms;
+// Above the longest audio frame, 120 ms.
+inline constexpr Duration kMaxAudioInterval = 150ms;
 
 class AudioGapMeter {
  public:
@@ -23,6 +25,7 @@ class AudioGapMeter {
   }
 
   bool has_seen_pause() const { return has_seen_pause_; }
+  void record_reported_pause() { has_seen_pause_ = true; }
   // Of a sender that does not pause in duration, with a quarter's error of its interval.
   int64_t get_min_packet_count(Duration duration) const { return duration / (interval_ * 5 / 4); }
 
@@ -45,8 +48,6 @@ class AudioGapMeter {
     bool is_contact = false;
   };
 
-  // Above the longest audio frame, 120 ms.
-  static constexpr Duration kMaxAudioInterval = 150ms;
   static constexpr int kIntervalSampleCount = 16;
 
   // Half of the shortest interval that relays allow.

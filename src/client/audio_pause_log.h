@@ -1,6 +1,7 @@
 // The long pauses in the audio that the application offers, which a peer that was cut off takes for loss.
 #pragma once
 
+#include "client/audio_gap_meter.h"
 #include "client/audio_loss_window.h"
 #include "wire/peer_report.h"
 
@@ -9,12 +10,18 @@ namespace wovenline {
 class AudioPauseLog {
  public:
   void record_offer(Instant now) {
-    if (is_pausing(now)) add_pause(now, spans_);
+    if (is_pausing(now)) {
+      add_pause(now, spans_);
+    } else if (offer_time_ != kDistantPast && now - offer_time_ > kMaxAudioInterval) {
+      first_short_pause_time_ = std::min(first_short_pause_time_, offer_time_);
+    }
     offer_time_ = now;
   }
 
   // kDistantPast before the first.
   Instant get_offer_time() const { return offer_time_; }
+  // The start of the first pause that is too short for list_pauses; kNever before it.
+  Instant get_first_short_pause_time() const { return first_short_pause_time_; }
 
   // Includes the pause that lasts at now.
   AudioPauseList list_pauses(Instant now) const {
@@ -46,6 +53,7 @@ class AudioPauseLog {
   }
 
   Instant offer_time_ = kDistantPast;
+  Instant first_short_pause_time_ = kNever;
   SpanList spans_;
 };
 

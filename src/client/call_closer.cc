@@ -13,6 +13,10 @@ constexpr Duration kHangUpTimeout = 1h;
 constexpr Duration kRedialDuration = 4s;
 // The pause between two attempts is a fifth of the outage so far, up to this.
 constexpr Duration kMaxRedialPause = 30s;
+// A relay that works has answered by then over UDP, and the selected one has been dialled over TLS.
+constexpr Duration kSearchDelay = 700ms;
+// After an outage of the caller, its own relays answer within this time after the first other one.
+constexpr Duration kOwnRelayTimeout = 750ms;
 
 }  // namespace
 
@@ -37,7 +41,10 @@ void CallCloser::close_call(DatagramSink& sink) {
     redial_count_ = attachments_.empty() ? 0 : 1;
     redial_time_ = attachments_.empty() ? close_time_ : close_time_ + kRedialDuration;
   }
-  if (context_.dials_for_close) close_deadline_ = close_time_ + kHangUpTimeout;
+  if (context_.dials_for_close) {
+    close_deadline_ = close_time_ + kHangUpTimeout;
+    search_time_ = close_time_ + kSearchDelay;
+  }
   // The process may end at once, so the copies do not wait for the time for which a link defers or paces them.
   for (int copy_index = 0; copy_index < kCloseCopyCount; ++copy_index) {
     send_close_messages(close_time_, sink);
@@ -51,6 +58,7 @@ Instant CallCloser::poll_close(DatagramSink& sink) {
   // No relay accepts a new link of a deleted call.
   if (context_.now >= close_deadline_ || (context_.revocation_time != kNever && !attachments_.has_healthy_relay()))
     return kNever;
+  update_search();
   if (context_.now >= redial_time_) update_redial();
   if (attachments_.empty() && redial_time_ != kNever) return std::min(redial_time_, close_deadline_);
   if (context_.now >= next_close_time_) {
@@ -66,7 +74,30 @@ Instant CallCloser::poll_close(DatagramSink& sink) {
       send_close_messages(context_.now, sink);
     }
   }
-  return std::min({attachments_.poll(sink), next_close_time_, redial_time_, close_deadline_});
+  return std::min({attachments_.poll(sink), next_close_time_, redial_time_, search_time_, close_deadline_});
+}
+
+void CallCloser::update_search() {
+  if (is_searching_) found_relay_ = attachments_.find_close_search_result();
+  if (context_.now < search_time_ && !(is_searching_ && found_relay_)) return;
+  search_time_ = kNever;
+  if (std::exchange(is_searching_, false)) {
+    attachments_.stop_close_search();
+    if (found_relay_) search_time_ = context_.now + kOwnRelayTimeout;
+    return;
+  }
+  if (std::ranges::any_of(attachments_.list_paths(), [this](const AccessPath* path) {
+        return path->is_valid() && path->receive_time > close_time_;
+      })) {
+    found_relay_.reset();
+  } else if (found_relay_) {
+    redial_count_ = 0;
+    redial_time_ = context_.now;
+  } else if (!attachments_.empty()) {
+    is_searching_ = true;
+    search_time_ = close_time_ + kRedialDuration;
+    attachments_.start_close_search();
+  }
 }
 
 // The primary may have gone too, so the attempts take the known relays in turn.
@@ -78,7 +109,7 @@ void CallCloser::update_redial() {
     redial_time_ = context_.now + std::min((context_.now - close_time_) / 5, kMaxRedialPause);
   } else {
     redial_time_ = context_.now + kRedialDuration;
-    attachments_.dial_for_close(redial_count_++);
+    attachments_.dial_for_close(redial_count_++, found_relay_.value_or(context_.confirmed_primary));
   }
 }
 

@@ -26,6 +26,8 @@ class CallCloser {
  private:
   // Once the relays have ended the sessions, starts and ends the attempts to reach one.
   void update_redial();
+  // While none of the caller's relays answers just after a hang-up, looks for another one, and redials that at once.
+  void update_search();
   std::optional<RelayId> find_confirming_standby() const;
   void send_close_messages(Instant send_time, DatagramSink& sink);
 
@@ -46,6 +48,10 @@ class CallCloser {
   // When the next attempt of update_redial starts, or the running one ends.
   Instant redial_time_ = kNever;
   size_t redial_count_ = 0;
+  // The start of the search, its end, or the redial of found_relay_; kNever afterwards.
+  Instant search_time_ = kNever;
+  bool is_searching_ = false;
+  std::optional<RelayId> found_relay_;
 };
 
 }  // namespace wovenline

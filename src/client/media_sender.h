@@ -45,7 +45,7 @@ class MediaSender {
   Instant get_last_audio_time() const { return last_audio_time_; }
   // Unlike that, it includes dropped packets.
   Instant get_audio_offer_time() const { return audio_pauses_.get_offer_time(); }
-  AudioPauseList list_audio_pauses() const { return audio_pauses_.list_pauses(context_.now); }
+  const AudioPauseLog& get_audio_pauses() const { return audio_pauses_; }
   LayerRates get_enabled_rates() const;
   bool has_adaptive_encoder() const { return allocator_.has_adaptive_encoder(); }
   bool is_audio_stopped() const;

@@ -50,8 +50,9 @@ void ReceptionMonitor::select_instance(Instant now, InstanceId id, Instant peer_
     return;
   }
   const bool follows_running_instance = !instances_.empty() && end_time_ == kNever;
+  TrailingEstimates estimates{};
   if (!instances_.empty()) {
-    finish_instance(now);
+    estimates = finish_instance(now);
     if (peer_start_time - contact_.peer_start_time > kSetUpTime) peer_restart_time_ = now;
   }
   find_or_add_counters(id);
@@ -61,20 +62,26 @@ void ReceptionMonitor::select_instance(Instant now, InstanceId id, Instant peer_
   std::exchange(instances_.back().counters, {}).add_packet_counts(settled_counts_);
   contact_ = {now, peer_start_time};
   const Instant set_up_end_time = has_peer_own_set_up() ? peer_start_time + kSetUpTime : get_shared_set_up_end_time();
-  if (!follows_running_instance) contact_.outage = std::max(now - set_up_end_time, 0us);
+  if (follows_running_instance) {
+    contact_.predecessor_estimates = estimates;
+  } else {
+    contact_.outage = std::max(now - set_up_end_time, 0us);
+  }
   has_slow_set_up_ |= instances_.size() == 1 && now - start_time_ > kMaxFastSetUpTime;
 }
 
 // An instance that disappears without a hang-up cannot be told from an outage, which lasts until its successor is
 // heard.
-void ReceptionMonitor::finish_instance(Instant now) {
+ReceptionMonitor::TrailingEstimates ReceptionMonitor::finish_instance(Instant now) {
   judge_windows(now);
+  withdraw_counted_estimates(settled_counts_);
   const Instant end_time = std::min(now, end_time_);
   gaps_.record_gap(get_longest_gap(end_time));
   missing_audio_.forget_indexes();
   silence_.reset();
   if (end_time_ != kNever) decoder_.stop_video(end_time_);
   decoder_.restart_layers();
+  TrailingEstimates estimates{};
   for (size_t index = 0; index < kLayerCount; ++index) {
     const Instant update_time = rates_[index].get_update_time();
     if (update_time == kNever ||
@@ -82,6 +89,7 @@ void ReceptionMonitor::finish_instance(Instant now) {
       continue;
     const uint32_t packet_count = rates_[index].estimate_unreported_count(end_time);
     add_estimate(index, packet_count, settled_counts_);
+    estimates[index] = {packet_count, end_time - update_time};
     rates_[index].add_packets(end_time, packet_count);
     if (index != kAudioIndex) continue;
     // The window holds the newest packets of the outage.
@@ -89,6 +97,20 @@ void ReceptionMonitor::finish_instance(Instant now) {
       const Instant send_time = end_time - (end_time - update_time) * age / packet_count;
       missing_audio_.add_packet({std::nullopt, send_time, send_time});
     }
+  }
+  return estimates;
+}
+
+// The successor's first packets may have waited in the socket of a suspended caller. Only later ones show for how long.
+void ReceptionMonitor::withdraw_counted_estimates(ReceptionCounts& counts) const {
+  if (!contact_.first_uptime) return;
+  const Duration overlap = contact_.time - (contact_.peer_start_time + *contact_.first_uptime);
+  for (size_t index = 0; overlap > kDeliveryDeadline && index < kLayerCount; ++index) {
+    const auto [packet_count, duration] = contact_.predecessor_estimates[index];
+    if (packet_count == 0) continue;
+    const uint32_t counted_count = packet_count * std::min(overlap, duration) / duration;
+    counts.expected_packets[index] -= counted_count;
+    counts.estimated_packets[index] -= counted_count;
   }
 }
 
@@ -106,26 +128,30 @@ void ReceptionMonitor::record_report(Instant now, Instant send_time, const PeerR
     counters.record_sender_report(send_time, layer, report.sent_counts[to_index(layer)]);
     record_progress(now, send_time, layer, previous_index);
   }
+  if (report.first_pause_age_ms) record_first_pause(send_time - *report.first_pause_age_ms * 1ms);
   if (silence_) withdraw_paused_windows(send_time, report.audio_pauses);
   if (report.is_handover && peer_restart_time_ == contact_.time) peer_restart_time_ = kDistantPast;
   // A hang-up may have waited at a relay.
   if (report.closed) slow_start_time_ = kNever;
   decoder_.record_sender_report(send_time, report, counters);
-  if (!std::exchange(contact_.has_report, true) && contact_.outage > 0us) estimate_loss_before_contact();
+  if (!std::exchange(contact_.has_report, true) && contact_.outage > 0us) settle_loss_before_contact();
 }
 
 void ReceptionMonitor::record_progress(Instant now, Instant send_time, Layer layer,
                                        std::optional<PacketIndex> previous_index) {
   // After a suspension, a new sequence number would hide that the overdue windows were silent.
   judge_windows(now);
+  if (!contact_.first_uptime) contact_.first_uptime = send_time - contact_.peer_start_time;
   const PacketIndex index = instances_.back().counters.get_highest_index(layer).value_or(0);
   const int64_t advance = index - previous_index.value_or(index);
   const Instant previous_send_time = std::min(rates_[to_index(layer)].get_update_time(), send_time);
   if (layer == Layer::kAudio && previous_index && first_unconfirmed_window_index_ < bad_window_end_index_ &&
       get_window_index(send_time) >= judged_window_count_) {
-    silence_ = {.first_window_index = std::max(first_unconfirmed_window_index_, bad_window_start_index_),
+    const int64_t first_window_index = std::max(first_unconfirmed_window_index_, bad_window_start_index_);
+    silence_ = {.first_window_index = first_window_index,
                 .end_window_index = judged_window_count_,
                 .bad_end_index = bad_window_end_index_,
+                .max_bad_count = bad_window_end_index_ - first_window_index,
                 .last_packet_index = index,
                 .missed_count = advance,
                 .min_bad_count = static_cast<int64_t>(get_max_loss_count(now)) + 1,
@@ -152,11 +178,13 @@ void ReceptionMonitor::record_progress(Instant now, Instant send_time, Layer lay
 
 // The peer had paused during part of the silence, if too few packets are missing to make all its windows bad.
 void ReceptionMonitor::review_silence() {
-  int64_t window_count = silence_->missed_count / silence_->min_bad_count;
+  int64_t window_count = std::min(silence_->missed_count / silence_->min_bad_count, silence_->max_bad_count);
   // The packets of a steady sender are contiguous. judge_windows covers the window in which the silence ends.
   if (silence_->min_window_count > 0)
     window_count = std::min(window_count, silence_->missed_count / silence_->min_window_count + 1);
-  limit_silence(window_count);
+  const int64_t end_index = silence_->first_window_index + window_count;
+  if (bad_window_end_index_ == silence_->bad_end_index) bad_window_end_index_ = end_index;
+  settled_counts_.bad_window_count -= std::exchange(silence_->bad_end_index, end_index) - end_index;
 }
 
 void ReceptionMonitor::withdraw_paused_windows(Instant send_time, const AudioPauseList& pauses) {
@@ -168,30 +196,37 @@ void ReceptionMonitor::withdraw_paused_windows(Instant send_time, const AudioPau
         std::min(get_window_index(send_time - pause.end_age_ms * 1ms), silence_->end_window_index);
     window_count -= std::max<int64_t>(end_index - first_index, 0);
   }
-  limit_silence(std::max<int64_t>(window_count, 0));
+  silence_->max_bad_count = std::clamp<int64_t>(window_count, 0, silence_->max_bad_count);
+  review_silence();
 }
 
-void ReceptionMonitor::limit_silence(int64_t window_count) {
-  const int64_t end_index = std::min(silence_->first_window_index + window_count, silence_->bad_end_index);
-  if (bad_window_end_index_ == silence_->bad_end_index) bad_window_end_index_ = end_index;
-  settled_counts_.bad_window_count -= std::exchange(silence_->bad_end_index, end_index) - end_index;
+// The packets that were missed after it are not contiguous.
+void ReceptionMonitor::record_first_pause(Instant pause_time) {
+  gaps_.record_reported_pause();
+  if (silence_ && get_window_index(pause_time) < silence_->end_window_index) silence_->min_window_count = 0;
 }
 
 // The peer's packets before the contact are taken to be spread evenly over its uptime.
-void ReceptionMonitor::estimate_loss_before_contact() {
-  const ReceptionCounters& counters = instances_.back().counters;
+bool ReceptionMonitor::add_loss_before_contact(ReceptionCounts& counts) const {
   const double share =
       to_seconds(contact_.outage) / to_seconds(std::max(contact_.time - contact_.peer_start_time, kSetUpTime));
+  bool has_lost_video = false;
   for (const Layer layer : kAllLayers) {
-    const uint32_t uncounted_count = counters.get_uncounted_count(layer).value_or(0);
-    const uint32_t packet_count = std::lround(uncounted_count * share);
-    add_estimate(to_index(layer), packet_count, settled_counts_);
-    if (layer != Layer::kAudio) continue;
-    if (packet_count > 0) add_outage(contact_.time, contact_.outage, settled_counts_);
-    // Before the first wrap, indexes are the sender's counts.
-    if (uncounted_count < AudioLossWindow::kCapacity)
-      missing_audio_.remove_packets([](const MissingPacket& packet) { return packet.index && *packet.index <= 0; });
+    const uint32_t packet_count = std::lround(instances_.back().counters.get_uncounted_count(layer) * share);
+    if (packet_count == 0) continue;
+    add_estimate(to_index(layer), packet_count, counts);
+    has_lost_video |= layer != Layer::kAudio;
+    if (layer == Layer::kAudio) add_outage(contact_.time, contact_.outage, counts);
   }
+  return has_lost_video;
+}
+
+void ReceptionMonitor::settle_loss_before_contact() {
+  if (add_loss_before_contact(settled_counts_))
+    decoder_.record_outage_before_contact(contact_.time - contact_.outage, contact_.time);
+  // Before the first wrap, indexes are the sender's counts.
+  if (instances_.back().counters.get_uncounted_count(Layer::kAudio) < AudioLossWindow::kCapacity)
+    missing_audio_.remove_packets([](const MissingPacket& packet) { return packet.index && *packet.index <= 0; });
 }
 
 // judge_windows covers the window in which the outage ends.
@@ -331,6 +366,8 @@ ReceptionCounts ReceptionMonitor::get_counts(Instant now) const {
     return counts;
   }
   for (const PeerInstance& instance : instances_) instance.counters.add_packet_counts(counts);
+  withdraw_counted_estimates(counts);
+  if (!contact_.has_report) add_loss_before_contact(counts);
   bool has_video_outage = false;
   for (size_t index = 0; index < kLayerCount; ++index) {
     if (end_time - kMaxNewestPacketAge < rates_[index].get_update_time()) continue;

@@ -62,6 +62,9 @@ class ReceptionMonitor {
     ReceptionCounters counters;
   };
 
+  // The packets of each layer that a former instance is taken to have sent until the contact, and in which time.
+  using TrailingEstimates = std::array<std::pair<uint32_t, Duration>, kLayerCount>;
+
   // The beginning of the current instance.
   struct Contact {
     Instant time = kNever;
@@ -69,6 +72,9 @@ class ReceptionMonitor {
     // Its packets from the end of the set-up to the contact are lost, and no estimate of a predecessor covers them.
     Duration outage{};
     bool has_report = false;
+    TrailingEstimates predecessor_estimates{};
+    // At its first packet, from which the counts are exact.
+    std::optional<Duration> first_uptime;
   };
 
   // A silence that has ended, whose windows were judged bad by the estimate.
@@ -77,6 +83,8 @@ class ReceptionMonitor {
     int64_t end_window_index = 0;
     // Those from this one on have been withdrawn.
     int64_t bad_end_index = 0;
+    // The windows that were judged bad, or fewer if the others lie within pauses that the peer has listed.
+    int64_t max_bad_count = 0;
     // The audio packets that its end has revealed, less those that have arrived since.
     PacketIndex last_packet_index = 0;
     int64_t missed_count = 0;
@@ -87,15 +95,18 @@ class ReceptionMonitor {
   };
 
   ReceptionCounters& find_or_add_counters(InstanceId id);
-  void finish_instance(Instant now);
+  TrailingEstimates finish_instance(Instant now);
+  void withdraw_counted_estimates(ReceptionCounts& counts) const;
   // Follows new evidence of layer, before which previous_index was its highest.
   void record_progress(Instant now, Instant send_time, Layer layer, std::optional<PacketIndex> previous_index);
   void review_silence();
   // pauses is of a report that was sent at send_time.
   void withdraw_paused_windows(Instant send_time, const AudioPauseList& pauses);
-  // At most window_count windows of silence_ stay bad.
-  void limit_silence(int64_t window_count);
-  void estimate_loss_before_contact();
+  // The peer's audio first paused at pause_time, in an outage.
+  void record_first_pause(Instant pause_time);
+  // Returns whether it includes video.
+  bool add_loss_before_contact(ReceptionCounts& counts) const;
+  void settle_loss_before_contact();
   void add_outage(Instant end_time, Duration duration, ReceptionCounts& counts) const;
   bool has_peer_own_set_up() const;
   // The end of this caller's first second, extended while a peer that started just after it is still connecting.

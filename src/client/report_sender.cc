@@ -14,6 +14,8 @@ constexpr Duration kProbingReportInterval = 100ms;
 constexpr Duration kMinReportInterval = 30ms;
 // After an outage, reports list the pauses of the audio for this long.
 constexpr Duration kPauseListingTime = 3s;
+// From the start of an outage until this caller knows that the peer does not hear it.
+constexpr Duration kMaxSilenceNoticeDelay = 1s;
 // With more, the pauses could take a report beyond the size that relays allow.
 constexpr size_t kMaxReceiptCountWithPauses = 3;
 
@@ -33,7 +35,26 @@ void ReportSender::run_maintenance() {
   if (std::exchange(video_expiry_counter_, expiry_counter) != expiry_counter) request_key_frame(Layer::kVideo0);
   if (peer_.get_silence_duration() > kLongSilenceTime || peer_.get_report().reception == Reception::kUnreachable)
     outage_time_ = context_.now;
+  track_missed_changes();
   if (is_report_due() && sender_.can_send()) send_report(context_.now);
+}
+
+void ReportSender::track_missed_changes() {
+  const PeerReport video_state{.rates_kbit_s = media_.get_enabled_rates(), .sent_counts = sender_.get_sent_counts()};
+  const bool has_video = video_state.has_video();
+  if (std::exchange(had_video_, has_video) == !has_video)
+    (has_video ? video_start_time_ : video_stop_time_) = context_.now;
+  if (!peer_.has_received_from_peer() || (peer_.is_report_fresh() && !peer_.get_report().peer_silent)) return;
+  if (context_.now - unheard_end_time_ >= kPauseListingTime)
+    unheard_start_time_ = context_.now - kMaxSilenceNoticeDelay;
+  unheard_end_time_ = context_.now;
+}
+
+std::optional<uint32_t> ReportSender::get_missed_change_age_ms(Instant change_time) const {
+  if (change_time < unheard_start_time_ || change_time > unheard_end_time_ ||
+      context_.now - unheard_end_time_ >= kPauseListingTime)
+    return std::nullopt;
+  return static_cast<uint32_t>((context_.now - change_time) / 1ms);
 }
 
 ServiceState ReportSender::get_downlink_service() const {
@@ -58,10 +79,16 @@ PeerReport ReportSender::build_report() const {
   report.key_frame_counters = key_frame_counters_;
   router_.fill_report(report);
   const bool follows_outage = context_.now - outage_time_ < kPauseListingTime && peer_.is_report_fresh();
-  if ((follows_outage || report.closed) && report.receipts.size() <= kMaxReceiptCountWithPauses)
-    report.audio_pauses = media_.list_audio_pauses();
+  if (report.receipts.size() <= kMaxReceiptCountWithPauses) {
+    if (follows_outage || report.closed) report.audio_pauses = media_.get_audio_pauses().list_pauses(context_.now);
+    report.first_pause_age_ms = get_missed_change_age_ms(media_.get_audio_pauses().get_first_short_pause_time());
+    report.video_stop_age_ms = get_missed_change_age_ms(video_stop_time_);
+    report.video_start_age_ms = get_missed_change_age_ms(video_start_time_);
+  }
   if (const RelayConnection* primary = attachments_.get_primary(); primary != nullptr && report.closed) {
-    const Duration round_trip_time = primary->get_policy().get_base_round_trip_time();
+    Duration round_trip_time = primary->get_policy().get_base_round_trip_time();
+    // A successor on the same network first waits for UDP, and then needs two further round trips.
+    if (primary->uses_tls()) round_trip_time = 2 * round_trip_time + kDialTimeout / 2;
     if (round_trip_time > report.access_round_trip_time) report.close_round_trip_time = round_trip_time;
   }
   return report;

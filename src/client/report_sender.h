@@ -33,6 +33,9 @@ class ReportSender {
   Instant get_last_report_time() const { return last_report_time_; }
 
  private:
+  void track_missed_changes();
+  // nullopt unless change_time is in an outage that lasts or has just ended.
+  std::optional<uint32_t> get_missed_change_age_ms(Instant change_time) const;
   ServiceState get_downlink_service() const;
   PeerReport build_report() const;
   bool is_report_due() const;
@@ -52,6 +55,13 @@ class ReportSender {
   PeerReport last_report_;
   // When either caller last heard nothing of the other.
   Instant outage_time_ = kDistantPast;
+  // The last span in which the peer may not have heard this caller.
+  Instant unheard_start_time_ = kNever;
+  Instant unheard_end_time_ = kDistantPast;
+  // PeerReport::has_video at the last maintenance, and when that last changed to false and to true.
+  std::optional<bool> had_video_;
+  Instant video_stop_time_ = kDistantPast;
+  Instant video_start_time_ = kDistantPast;
   Instant last_report_time_ = kDistantPast;
 };
 

@@ -13,6 +13,8 @@ constexpr Duration kRequestDelay = 100ms;
 constexpr Duration kRequestTimeout = 1s;
 // For an encoder that has ignored a request. If its key frames are not recognized, this is their interval.
 constexpr Duration kRequestRepeatInterval = 3s;
+// One report can fall between the frames that two layers have of one picture.
+constexpr int kOutdatingReportCount = 2;
 
 }  // namespace
 
@@ -20,6 +22,7 @@ void DecoderModel::record_delivery(Instant send_time, Layer layer, PacketIndex i
   LayerState& state = layers_[to_index(layer)];
   const DeliveredPacket packet{index, send_time, flags};
   activity_time_ = std::max(activity_time_, send_time);
+  if (!std::exchange(has_delivery_, true)) count_undelivered_video();
   if (!state.next_index && flags.starts_key_frame) {
     state.next_index = index;
     std::erase_if(state.waiting_packets, [&](const DeliveredPacket& other) { return other.index < index; });
@@ -56,8 +59,11 @@ void DecoderModel::decode_packet(size_t layer_index, const DeliveredPacket& pack
   const LayerState& shown = layers_[shown_layer_index_];
   const bool replaces_broken_layer = &shown != &state && (!shown.is_continuous || !shown.waiting_packets.empty() ||
                                                           shown.next_index <= shown.reported_index);
-  if (!std::exchange(state.is_continuous, true) || replaces_broken_layer) finish_freeze(packet.send_time);
-  const bool is_newest = picture_time_ == kNever || packet.send_time >= picture_time_;
+  if (!std::exchange(state.is_continuous, true) || replaces_broken_layer || is_picture_outdated())
+    finish_freeze(packet.send_time);
+  for (LayerState& layer : layers_) layer.unshown_report_count = 0;
+  const bool is_newest =
+      std::exchange(awaits_first_frame_, false) || picture_time_ == kNever || packet.send_time >= picture_time_;
   if (is_newest) picture_time_ = packet.send_time;
   if (is_newest || !shown.is_continuous) shown_layer_index_ = layer_index;
 }
@@ -71,12 +77,10 @@ void DecoderModel::decode_waiting_packets(size_t layer_index) {
 }
 
 void DecoderModel::skip_gap(LayerState& state, PacketIndex next_index, Instant send_time) {
-  // A picture that does not start is frozen too, once the call has had the time for its first key frame.
-  if (!state.next_index && picture_time_ == kNever)
-    picture_time_ = std::max(send_time, std::min(first_report_time_, send_time) + kRequestTimeout);
+  if (!state.next_index) start_picture(send_time);
   state.next_index = next_index;
   state.is_decodable = state.is_continuous = false;
-  has_unmarked_loss_ |= key_frame_source_ != KeyFrameSource::kApplication;
+  has_estimated_loss_ |= key_frame_source_ != KeyFrameSource::kApplication;
 }
 
 void DecoderModel::expire_layer_gaps(Instant now, size_t layer_index) {
@@ -118,6 +122,12 @@ void DecoderModel::record_sender_report(Instant send_time, const PeerReport& rep
                                         const ReceptionCounters& counters) {
   key_frame_source_ = report.key_frame_source;
   first_report_time_ = std::min(first_report_time_, send_time);
+  const bool was_outdated = is_picture_outdated();
+  const LayerState& shown = layers_[shown_layer_index_];
+  const std::optional<PacketIndex> shown_index = counters.get_highest_index(kAllLayers[shown_layer_index_]);
+  const bool is_shown_complete = shown.is_continuous && shown.next_index > shown_index;
+  const bool has_shown_stopped = is_shown_complete && shown.reported_index == shown_index;
+  bool has_unshown_packets = false;
   for (size_t layer_index = 1; layer_index < kLayerCount; ++layer_index) {
     LayerState& state = layers_[layer_index];
     const PacketIndex index = counters.get_highest_index(kAllLayers[layer_index]).value_or(0);
@@ -127,15 +137,31 @@ void DecoderModel::record_sender_report(Instant send_time, const PeerReport& rep
     const bool has_advanced = std::exchange(state.reported_index, index) != index;
     // A reordered report is older than the packet of index.
     if (has_advanced) state.report_time = std::max(send_time, activity_time_);
-    state.is_idle = !has_advanced && report.rates_kbit_s[layer_index] != 0;
+    const bool is_enabled = report.rates_kbit_s[layer_index] != 0;
+    state.is_idle = !has_advanced && is_enabled;
+    if (!is_enabled) state.unshown_report_count = 0;
+    if (!is_enabled || !has_advanced || !has_shown_stopped || (state.is_continuous && state.next_index > index))
+      continue;
+    has_unshown_packets = true;
+    state.unshown_report_count = std::min(state.unshown_report_count + 1, kOutdatingReportCount);
   }
   if (send_time < activity_time_) return;
   const uint32_t packet_count = std::accumulate(report.sent_counts.begin() + 1, report.sent_counts.end(), 0U);
-  const bool has_video = sum_video_rates(report.rates_kbit_s) != DataRate{};
-  if (std::exchange(reported_packet_count_, packet_count) != packet_count || has_video) activity_time_ = send_time;
-  const LayerState& shown = layers_[shown_layer_index_];
-  if (shown.is_continuous && shown.next_index > counters.get_highest_index(kAllLayers[shown_layer_index_]))
+  const bool has_offered = std::exchange(reported_packet_count_, packet_count) != packet_count;
+  const bool has_video = report.has_video();
+  if (has_offered || has_video) activity_time_ = send_time;
+  if (report.video_stop_age_ms) {
+    const Instant stop_time = send_time - *report.video_stop_age_ms * 1ms;
+    if (picture_time_ <= stop_time) stop_video(stop_time);
+  }
+  if (has_offered && has_video && packet_count > 0) {
+    offer_time_ = std::min(offer_time_, send_time - report.video_start_age_ms.value_or(0) * 1ms);
+    if (has_delivery_) count_undelivered_video();
+  }
+  if (is_shown_complete && !has_unshown_packets && !is_picture_outdated()) {
+    if (was_outdated) finish_freeze(send_time);
     picture_time_ = std::max(picture_time_, send_time);
+  }
   // After a handover, the sender's former instance carries the video until this one has some.
   if (!has_video || (report.is_handover && packet_count == 0)) stop_video(send_time);
 }
@@ -145,9 +171,34 @@ void DecoderModel::record_key_frame_request(Instant now, Layer layer) {
   layers_[to_index(layer)].next_request_time = kNever;
 }
 
+void DecoderModel::count_undelivered_video() {
+  if (offer_time_ != kNever) start_picture(std::exchange(offer_time_, kNever));
+}
+
 void DecoderModel::stop_video(Instant end_time) {
+  count_undelivered_video();
   finish_freeze(std::min(end_time, activity_time_));
   picture_time_ = kNever;
+}
+
+bool DecoderModel::is_picture_outdated() const {
+  return std::ranges::count(layers_, kOutdatingReportCount, &LayerState::unshown_report_count) > 0;
+}
+
+void DecoderModel::start_picture(Instant send_time) {
+  if (picture_time_ != kNever) return;
+  picture_time_ = std::max(send_time, std::min(first_report_time_, send_time) + kRequestTimeout);
+  awaits_first_frame_ = true;
+}
+
+void DecoderModel::record_outage_before_contact(Instant start_time, Instant end_time) {
+  const Instant picture_time = std::exchange(picture_time_, start_time);
+  // A key frame may have overtaken the report that reveals the outage.
+  if (layers_[shown_layer_index_].is_continuous) {
+    finish_freeze(end_time);
+    picture_time_ = picture_time;
+  }
+  has_estimated_loss_ = true;
 }
 
 Duration DecoderModel::get_freeze_duration(Instant time) const {
@@ -164,7 +215,7 @@ void DecoderModel::add_freeze_counts(Instant end_time, bool is_in_outage, Recept
   const Duration open_duration = get_freeze_duration(is_in_outage ? end_time : std::min(end_time, activity_time_));
   counts.video_freeze_count += freeze_count_ + (open_duration > 0us);
   counts.video_freeze_ms += (freeze_duration_ + open_duration) / 1ms;
-  counts.are_freezes_estimated |= has_unmarked_loss_ || (is_in_outage && open_duration > 0us);
+  counts.are_freezes_estimated |= has_estimated_loss_ || (is_in_outage && open_duration > 0us);
 }
 
 }  // namespace wovenline

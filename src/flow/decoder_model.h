@@ -22,6 +22,11 @@ class DecoderModel {
   void revoke_delivery(Instant send_time, Layer layer, PacketIndex index);
   // counters include report.
   void record_sender_report(Instant send_time, const PeerReport& report, const ReceptionCounters& counters);
+  // The sender had video from start_time to the first contact at end_time.
+  void record_outage_before_contact(Instant start_time, Instant end_time);
+  // Precedes the final counts. Until then, video of which no packet has arrived is in no freeze, whose fields would
+  // enlarge each heartbeat on the link that sheds it.
+  void count_undelivered_video();
   // No video was due after end_time.
   void stop_video(Instant end_time);
   // The next packets have the indexes of another sending instance.
@@ -57,6 +62,9 @@ class DecoderModel {
     Instant report_time = kNever;
     // The layer is enabled, and a later report has counted no more. So no packet would reveal a loss.
     bool is_idle = false;
+    // The reports since the last decodable frame of any layer that have counted more of this layer, but not of the
+    // shown.
+    int unshown_report_count = 0;
     bool is_decodable = false;
     // No packet was lost since the last decodable frame.
     bool is_continuous = false;
@@ -70,6 +78,10 @@ class DecoderModel {
   // Gives up the packets before next_index, which were sent by send_time.
   void skip_gap(LayerState& state, PacketIndex next_index, Instant send_time);
   void expire_layer_gaps(Instant now, size_t layer_index);
+  // Whether the shown layer has stopped, and only layers without a decodable frame are still being sent.
+  bool is_picture_outdated() const;
+  // Starts the time of a picture that has no frame yet, at send_time or after the time for the call's first key frame.
+  void start_picture(Instant send_time);
   // Zero unless the picture has stood still for long enough at time.
   Duration get_freeze_duration(Instant time) const;
   void finish_freeze(Instant time);
@@ -83,10 +95,16 @@ class DecoderModel {
   // The last time at which the sender is known to have had video, and its count of video packets then.
   Instant activity_time_ = kDistantPast;
   Instant first_report_time_ = kNever;
+  // Since when the sender has offered video that count_undelivered_video has not counted.
+  Instant offer_time_ = kNever;
+  bool has_delivery_ = false;
   uint32_t reported_packet_count_ = 0;
   uint32_t freeze_count_ = 0;
   Duration freeze_duration_{};
-  bool has_unmarked_loss_ = false;
+  // picture_time_ is from start_picture, and can be in the future.
+  bool awaits_first_frame_ = false;
+  // Video was lost whose key frames are not marked, or whose send times are unknown.
+  bool has_estimated_loss_ = false;
   bool has_predecessor_ = false;
 };
 

@@ -50,10 +50,9 @@ PacketIndex ReceptionCounters::record_delivery(Layer layer, uint16_t sequence) {
   return index;
 }
 
-std::optional<uint32_t> ReceptionCounters::get_uncounted_count(Layer layer) const {
+uint32_t ReceptionCounters::get_uncounted_count(Layer layer) const {
   const Track& track = tracks_[to_index(layer)];
-  if (!track.count_offset) return std::nullopt;
-  return std::max<int64_t>(track.baseline_index + *track.count_offset, 0);
+  return std::max<int64_t>(track.baseline_index + track.count_offset.value_or(0), 0);
 }
 
 void ReceptionCounters::add_packet_counts(ReceptionCounts& total) const {

@@ -24,8 +24,8 @@ class ReceptionCounters {
 
   // nullopt before any evidence.
   std::optional<PacketIndex> get_highest_index(Layer layer) const { return tracks_[to_index(layer)].highest_index; }
-  // The packets that were sent before the count began. nullopt before the first report.
-  std::optional<uint32_t> get_uncounted_count(Layer layer) const;
+  // The packets that were sent before the count began. Before the first report, it lacks wraps of the sequence number.
+  uint32_t get_uncounted_count(Layer layer) const;
   void add_packet_counts(ReceptionCounts& total) const;
 
  private:

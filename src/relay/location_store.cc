@@ -34,8 +34,8 @@ std::optional<CallerLocation> LocationStore::exchange_locations(Instant now, Cal
   if (const StoredLocation* stored = shard.find_location(key); stored == nullptr || time.is_after(stored->time)) {
     if (location.hang_up) {
       shard.locations.erase_entry(key);
-    } else if (stored != nullptr && stored->location.hang_up) {
-      // Other relays may still answer with the close, so its withdrawal lasts as long as it would have.
+    } else if (location.relays.empty() || (stored != nullptr && stored->location.hang_up)) {
+      // Other relays may still answer with the close, or it may be late, so its withdrawal lasts as long as it would.
       const CallerLocation withdrawal{.uptime_ms = location.uptime_ms, .instance_id = location.instance_id};
       shard.final_locations.insert_entry(now, key, {withdrawal, time});
     }

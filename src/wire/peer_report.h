@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
+#include <functional>
 
 #include "wire/message_codec.h"
 #include "wire/route.h"
@@ -133,7 +135,8 @@ struct PeerReport {
   bool has_uncounted_rtp = false;
   // With closed: the time from the close to this report.
   Duration close_age{};
-  // With closed: the whole round trip of the access link, if that exceeds access_round_trip_time.
+  // With closed: the whole round trip of the access link, if that exceeds access_round_trip_time. Over TLS it is raised
+  // by the further time that an opening takes.
   Duration close_round_trip_time{};
   // Each request increments its layer's counter.
   std::array<uint8_t, kLayerCount> key_frame_counters{};
@@ -144,6 +147,21 @@ struct PeerReport {
   // With closed, or just after an outage: the newest pauses of at least 5 s, oldest first. The peer has no other
   // evidence of them.
   AudioPauseList audio_pauses;
+  // The next three are set only for a change in an outage, which the peer has missed. This is the time since the first
+  // short pause of the audio, as with DTX.
+  std::optional<uint32_t> first_pause_age_ms;
+  // The time since has_video last became false, and true.
+  std::optional<uint32_t> video_stop_age_ms;
+  std::optional<uint32_t> video_start_age_ms;
+
+  // Whether a video layer is enabled. Once video has been offered, a layer that the application never used is ignored.
+  bool has_video() const {
+    const bool has_offered = std::any_of(sent_counts.begin() + 1, sent_counts.end(), std::identity());
+    for (size_t index = 1; index < kLayerCount; ++index) {
+      if (rates_kbit_s[index] != 0 && (sent_counts[index] != 0 || !has_offered)) return true;
+    }
+    return false;
+  }
 
   auto tie_fields() {
     return std::tuple(
@@ -154,7 +172,8 @@ struct PeerReport {
         field<16>(uptime), field<25, AsMilliseconds>(close_age), field<26>(declined_layer_mask),
         field<30>(clock_uncertain), field<27>(knows_other_instance), field<17>(audio_loss), field<18>(black_hole),
         field<19>(is_route_narrow), field<24>(downlink_audio_limit), field<20>(follows_target), field<31>(is_handover),
-        field<21>(audio_pauses), field<22, AsMilliseconds>(close_round_trip_time), field<23>(has_uncounted_rtp));
+        field<21>(audio_pauses), field<22, AsMilliseconds>(close_round_trip_time), field<23>(has_uncounted_rtp),
+        field<32>(first_pause_age_ms), field<33>(video_stop_age_ms), field<34>(video_start_age_ms));
   }
 };
 

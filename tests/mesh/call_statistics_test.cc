@@ -77,6 +77,24 @@ TEST_F(CallStatisticsTest, OutageAtTheStartOfThePeerIsCounted) {
   for (const size_t layer : {0, 1}) EXPECT_NEAR(counts.expected_packets[layer], 1050, 25);
   EXPECT_NEAR(counts.longest_audio_gap_ms, 11'500, 600);
   EXPECT_EQ(counts.bad_window_count, 3);
+  // K1180.
+  EXPECT_EQ(counts.video_freeze_count, 1);
+  EXPECT_NEAR(counts.video_freeze_ms, 11'500, 600);
+  EXPECT_TRUE(counts.are_freezes_estimated);
+}
+
+// K1183.
+TEST_F(CallStatisticsTest, OutageBeforeTheFirstAudioCountsBeforeTheFirstReport) {
+  const MemoryMesh::Caller& sender = add_sender();
+  mesh.block_address(receiver.address, 6s);
+  while (receiver.deliveries[0].empty()) {
+    ASSERT_LT(sender.offered_counts[0], 500);
+    mesh.run_for(1ms);
+  }
+  const ClientStatistics statistics = receiver.client->get_statistics();
+  // The first second is not counted.
+  EXPECT_NEAR(statistics.expected_packets[0], sender.offered_counts[0] - 50, 30);
+  EXPECT_GT(statistics.longest_audio_gap, 4500ms);
 }
 
 TEST_F(CallStatisticsTest, SuspensionOfThePeerIsNotTakenForAWrapOfItsSequenceNumbers) {
@@ -165,6 +183,17 @@ TEST_F(CallStatisticsTest, EveryWindowOfASuspensionIsBad) {
   suspend_receiver(130s);
   mesh.run_for(10s);
   EXPECT_EQ(close_receiver().bad_window_count, 27);
+}
+
+// K1186.
+TEST_F(CallStatisticsTest, MoveOfThePeerDuringASuspensionCountsEachPacketOnce) {
+  MemoryMesh::Caller& older = add_sender();
+  mesh.run_for(5s);
+  older.client.reset();
+  const MemoryMesh::Caller& newer = add_sender();
+  suspend_receiver(10s);
+  mesh.run_for(5s);
+  EXPECT_NEAR(close_receiver().expected_packets[0], older.offered_counts[0] + newer.offered_counts[0], 30);
 }
 
 TEST_F(CallStatisticsTest, BacklogAfterAStallIsNoSlowPath) {
@@ -451,13 +480,25 @@ TEST_F(PausingSenderTest, EachWindowOfAnOutageWithDtxIsBad) {
   EXPECT_EQ(count_bad_windows(), 7);
 }
 
-TEST_F(PausingSenderTest, WindowsAreExpectedToBeMissedIfDtxFirstStartsInAnOutage) {
+TEST_F(PausingSenderTest, EachWindowIsBadIfDtxFirstStartsInAnOutage) {
   send_audio(4s, 20ms);
   set_offline(true);
   send_audio(30s, 400ms);
-  const uint32_t bad_window_count = count_bad_windows();
-  EXPECT_GE(bad_window_count, 2);
-  report_expected_failure(bad_window_count < 7, "K964: too few windows are bad if DTX first starts in an outage");
+  EXPECT_EQ(count_bad_windows(), 7);
+}
+
+TEST_F(PausingSenderTest, FirstPauseInALaterOutageMakesNoWindowOfASuspensionBad) {
+  send_audio(4s, 20ms);
+  set_offline(true);
+  send_audio(1s, 20ms);
+  std::unique_ptr<Client> suspended_client = std::move(call.first.client);
+  mesh.run_for(35s);
+  call.first.client = std::move(suspended_client);
+  set_offline(false);
+  send_audio(9s, 20ms);
+  set_offline(true);
+  send_audio(1200ms, 400ms);
+  EXPECT_LE(count_bad_windows(), 3);
 }
 
 TEST(AudioGapMeterTest, OutageOfASenderOfBatchesCountsWhole) {

@@ -690,20 +690,139 @@ TEST_F(HangUpTest, IsExpectedToBeLostIfTheProcessExitsOffline) {
                           "K691: the peer of a process that closes and exits offline keeps peer_silent");
 }
 
-TEST(DeclineTest, IsExpectedToBeSlowIfTheHomeRegionIsUnreachable) {
+// K1029. The callee reaches only relay 4, which is outside its home region.
+class DeclineTest : public testing::Test {
+ protected:
+  DeclineTest() { mesh.run_for(2s); }
+
+  // Returns the time from the close to the other caller's call_ended.
+  Duration measure_hang_up(MemoryMesh::Caller& callee, bool has_udp = true) {
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+      return datagram.source != callee.address ||
+             (datagram.destination == mesh.get_address(4) && (has_udp || datagram.transport != Transport::kUdp));
+    };
+    mesh.begin_close(callee);
+    Duration delay{};
+    for (; ringing.client->get_status_reason() != StatusReason::kCallEnded && delay < 60s; delay += 100ms)
+      mesh.run_for(100ms);
+    return delay;
+  }
+
   MemoryMesh mesh{{{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}, {}}};
   const MemoryMesh::Caller& ringing = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3, 4}));
-  mesh.run_for(2s);
-  MemoryMesh::Caller& callee = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}));
+};
+
+// The ringing caller asks for a stored hang-up only every 4 s.
+TEST_F(DeclineTest, ReachesAnotherRegionIfTheHomeRegionIsUnreachable) {
+  EXPECT_LT(measure_hang_up(mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}))), 6s);
+}
+
+TEST_F(DeclineTest, HangUpJustAfterTheLossOfAllAttachedRelaysReachesAnotherRegion) {
+  MemoryMesh::Caller& callee = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 2}, {2}));
+  mesh.run_for(5s);
+  EXPECT_LT(measure_hang_up(callee), 4s);
+}
+
+TEST_F(DeclineTest, IsExpectedToBeSlowOverTlsIfTheHomeRegionIsUnreachable) {
+  MemoryMesh::Caller& callee = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}), {.has_tls = true});
+  const Duration delay = measure_hang_up(callee, /*has_udp=*/false);
+  EXPECT_LT(delay, 16s);
+  report_expected_failure(delay > 6s, "K1029: over TLS, a hang-up dials one relay at a time, for 4 s each");
+}
+
+// The relays outside the home region answer the search first.
+TEST(HangUpSearchTest, PrimaryRecordsTheCloseAfterAShortOutage) {
+  for (Duration outage = 600ms; outage < 4500ms; outage += 130ms) {
+    MemoryMesh mesh{std::vector<RelayConfig>(6)};
+    MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3}, {2}));
+    const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1, 3}));
+    mesh.run_for(4s);
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.source != caller.address; };
+    mesh.begin_close(caller);
+    mesh.block_address(caller.address, outage);
+    mesh.run_for(15s);
+    EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded);
+    std::vector<std::pair<RelayId, SessionEnd>> sessions;
+    for (RelayId relay = 1; relay <= 6; ++relay) {
+      for (const CallQuality& record : mesh.get_relay(relay).build_load_report().ended_calls) {
+        if (record.participant == 0 && record.has_session()) sessions.emplace_back(relay, record.session.end);
+      }
+    }
+    EXPECT_THAT(sessions, testing::ElementsAre(std::pair(1, SessionEnd::kClosed))) << outage / 1ms;
+  }
+}
+
+// K1185. An instance has closed the call offline, and its successor has then lost its network too.
+class OfflineSuccessorTest : public HangUpTest {
+ protected:
+  // Returns the status reason of a peer that restarts when the successor has been offline for outage.
+  StatusReason restart_peer_after(Duration outage) {
+    std::set<SocketAddress> offline_addresses{caller.address};
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+      return !offline_addresses.contains(datagram.source) && !offline_addresses.contains(datagram.destination);
+    };
+    mesh.begin_close(caller);
+    mesh.run_for(12s);
+    const MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+    mesh.run_for(3s);
+    offline_addresses.insert(successor.address);
+    peer.client.reset();
+    mesh.run_for(outage);
+    const MemoryMesh::Caller& restarted = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+    offline_addresses.erase(caller.address);
+    mesh.run_for(50s);
+    EXPECT_EQ(caller.client, nullptr);
+    return restarted.client->get_status_reason();
+  }
+};
+
+TEST_F(OfflineSuccessorTest, LateHangUpDoesNotEndTheCallOfARestartedPeer) {
+  EXPECT_EQ(restart_peer_after(1min), StatusReason::kPeerSilent);
+}
+
+TEST_F(OfflineSuccessorTest, LateHangUpIsExpectedToEndItAfterThreeMinutes) {
+  report_expected_failure(restart_peer_after(200s) == StatusReason::kCallEnded,
+                          "K1185: a late hang-up ends the call of a successor that has been offline for 3 minutes");
+}
+
+// K730. The two instances are on a network without UDP.
+TEST_F(HangUpTest, IsNotReportedOverTlsIfAnotherProcessHasJustOpenedTheCall) {
+  const std::set udp_addresses{peer.address, mesh.get_address(1), mesh.get_address(2)};
+  mesh.close_caller(caller);
   mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
-    return datagram.source != callee.address || datagram.destination == mesh.get_address(4);
+    return datagram.transport != Transport::kUdp ||
+           (udp_addresses.contains(datagram.source) && udp_addresses.contains(datagram.destination));
   };
-  mesh.begin_close(callee);
-  Duration delay{};
-  for (; ringing.client->get_status_reason() != StatusReason::kCallEnded && delay < 30s; delay += 100ms)
+  MemoryMesh::Caller& older = mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}), {.has_tls = true});
+  mesh.run_for(4s);
+  mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}), {.has_tls = true});
+  mesh.begin_close(older);
+  for (int step = 0; step < 3000; ++step) {
+    mesh.run_for(1ms);
+    ASSERT_NE(peer.client->get_status_reason(), StatusReason::kCallEnded) << step;
+  }
+}
+
+TEST(RecordedRouteTest, BrieflyUsedRouteIsExpectedToBeMissing) {
+  int missing_count = 0;
+  for (Duration duration = 400ms; duration <= 2s; duration += 200ms) {
+    MemoryMesh mesh{std::vector<RelayConfig>(3)};
+    mesh.run_for(3s);
+    const auto [caller, peer] = mesh.add_call(5);
+    mesh.run_for(3s);
+    const uint32_t first_index = caller.offered_counts[0];
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+      return std::set{datagram.source, datagram.destination} != std::set{mesh.get_address(1), mesh.get_address(2)};
+    };
+    mesh.run_for(duration);
+    ASSERT_GT(peer.deliveries[0].rbegin()->first, first_index);
+    mesh.close_caller(caller);
     mesh.run_for(100ms);
-  EXPECT_LT(delay / 1ms, 16'000);
-  report_expected_failure(delay > 3s, "K1029: a hang-up dials one relay at a time, for 4 s each");
+    const bool is_listed = mesh.get_relay(1).build_load_report().ended_calls.at(0).session.routes.contains({1, 3, 2});
+    EXPECT_TRUE(is_listed || duration < 1s) << duration / 1ms;
+    missing_count += is_listed ? 0 : 1;
+  }
+  report_expected_failure(missing_count > 0, "K845: a record lacks a route that delivered audio for under a second");
 }
 
 TEST(RecordedRouteTest, OmitsARouteToAnEgressThatReceivesNothing) {

@@ -269,6 +269,26 @@ TEST_F(InstanceOrderTest, OutageOfAReplacedInstanceEndsWhenItsSuccessorStarts) {
   EXPECT_EQ(older.client->get_statistics().estimated_packets[0], total.estimated_packets[0]);
 }
 
+// K1189. The notice overtakes the last audio of the older instance.
+TEST_F(InstanceOrderTest, StatisticsOfAReplacedInstanceStayThoseOfItsRecord) {
+  const MemoryMesh::Caller& older = open_ticket();
+  mesh.run_for(4s);
+  mesh.filter = [&](MemoryMesh::Datagram& datagram) {
+    // Only datagrams with audio are this large.
+    if (datagram.destination == older.address && datagram.bytes.size() > 140) datagram.arrival_time += 150ms;
+    return true;
+  };
+  mesh.run_for(60ms);
+  MemoryMesh::Caller& newer = open_ticket();
+  mesh.run_for(3s);
+  ASSERT_EQ(older.client->get_status_reason(), StatusReason::kReplaced);
+  const uint64_t expected_count =
+      older.client->get_statistics().expected_packets[0] + newer.client->get_statistics().expected_packets[0];
+  mesh.close_caller(newer);
+  mesh.run_for(100ms);
+  EXPECT_EQ(take_total().expected_packets[0], expected_count);
+}
+
 TEST_F(InstanceOrderTest, OutageOfAClosedInstanceIsExpectedToOverlapItsSuccessor) {
   MemoryMesh::Caller& older = open_ticket();
   mesh.run_for(4s);

@@ -212,6 +212,28 @@ TEST_P(VideoStartTest, FreezeEndsWithALayerThatWasUnsubscribed) {
   EXPECT_NEAR(counts.video_freeze_ms, 3240, 45);
 }
 
+TEST(NarrowUplinkKeyFrameTest, FrameOf340MsIsExpectedToArriveIncomplete) {
+  MemoryMesh mesh{{{}, {}}};
+  const auto [sender, receiver] = mesh.add_call(5, {64, 2000});
+  Instant idle_time;
+  // 400 kbit/s, with a queue that holds each frame.
+  mesh.filter = [&, address = sender.address](MemoryMesh::Datagram& datagram) {
+    if (datagram.source != address) return true;
+    idle_time = std::max(idle_time, mesh.get_time()) + (std::ssize(datagram.bytes) + 28) * 20us;
+    datagram.arrival_time = idle_time + MemoryMesh::kDelay;
+    return true;
+  };
+  const auto is_delivered_whole = [&, &sender = sender, &receiver = receiver](size_t packet_count) {
+    mesh.run_for(5s);
+    const size_t delivered_count = receiver.deliveries[1].size();
+    EXPECT_EQ(mesh.send_frame(sender, Layer::kVideo0, packet_count, 1000), SendResult::kAccepted);
+    mesh.run_for(1s);
+    return receiver.deliveries[1].size() == delivered_count + packet_count;
+  };
+  EXPECT_TRUE(is_delivered_whole(10));
+  report_expected_failure(!is_delivered_whole(17), "K1188: a frame of over 300 ms of a narrow link arrives incomplete");
+}
+
 TEST(UnmarkedVideoTest, LossInTheFirstSecondCausesARequest) {
   MemoryMesh mesh{{{}, {}}};
   mesh.run_for(2s);

@@ -191,7 +191,7 @@ Instant AttachmentSet::poll(DatagramSink& sink) {
   }
   Instant timeout = kNever;
   for (const auto& connection : connections_) {
-    if (!context_.has_ended || connection->get_link() != nullptr ||
+    if (!context_.has_ended || connection->get_link() != nullptr || is_close_search_path(connection->get_path()) ||
         (context_.dials_for_close && connection->get_path().relay == selected_->get_path().relay))
       timeout = std::min(timeout, connection->poll(sink));
   }
@@ -219,15 +219,47 @@ void AttachmentSet::send_to_all(const UplinkMessage& message) {
 
 void AttachmentSet::remove_all() {
   selected_ = receiving_ = nullptr;
+  close_search_start_id_.reset();
   for (const AccessPath* path : list_paths()) {
     if (path->port_index != 0) context_.config.close_udp_port(path->carrier.network_id, path->port_index);
   }
   connections_.clear();
 }
 
-void AttachmentSet::dial_for_close(size_t attempt_index) {
-  dialler_.dial_relay(attempt_index, networks_);
+void AttachmentSet::dial_for_close(size_t attempt_index, RelayId first_relay) {
+  dialler_.dial_relay(attempt_index, first_relay, networks_);
   if (!connections_.empty()) assign_roles(connections_.front()->get_path().id, {}, {});
+}
+
+void AttachmentSet::start_close_search() {
+  // These dials have stopped at the close.
+  remove_other_paths([](const AccessPath& path) { return !path.has_link(); });
+  close_search_start_id_ = dialler_.get_last_path_id();
+  dialler_.dial_other_relays(networks_);
+}
+
+std::optional<RelayId> AttachmentSet::find_close_search_result() const {
+  for (const auto& connection : connections_) {
+    if (is_close_search_path(connection->get_path()) && connection->get_link() != nullptr)
+      return connection->get_path().relay;
+  }
+  return std::nullopt;
+}
+
+void AttachmentSet::stop_close_search() {
+  remove_other_paths([this](const AccessPath& path) { return is_close_search_path(path); });
+  close_search_start_id_.reset();
+}
+
+bool AttachmentSet::is_close_search_path(const AccessPath& path) const {
+  return close_search_start_id_ && path.id > *close_search_start_id_ && path.relay != selected_->get_path().relay;
+}
+
+void AttachmentSet::remove_other_paths(const std::function<bool(const AccessPath&)>& matches) {
+  for (size_t index = connections_.size(); index-- > 0;) {
+    const AccessPath& path = connections_[index]->get_path();
+    if (path.relay != selected_->get_path().relay && matches(path)) dialler_.remove_connection(index);
+  }
 }
 
 RelayConnection* AttachmentSet::find_connection(PathId id) const {

@@ -32,7 +32,12 @@ class AttachmentSet {
   void add_candidates(const std::vector<RelayContact>& contacts) { dialler_.add_contacts(contacts); }
   void remove_all();
   // For a call that is closed, in an empty set. See PathDialler::dial_relay.
-  void dial_for_close(size_t attempt_index);
+  void dial_for_close(size_t attempt_index, RelayId first_relay);
+  // For a call that is closed, in a set that is not empty. Sends hellos to other relays, only to find one that answers.
+  void start_close_search();
+  // Returns a relay that has answered them. It is called before each poll, which would use that link.
+  std::optional<RelayId> find_close_search_result() const;
+  void stop_close_search();
 
   bool empty() const { return connections_.empty(); }
   // Null only if the set is empty.
@@ -59,6 +64,9 @@ class AttachmentSet {
   std::optional<RejectReason> get_ticket_rejection() const { return ticket_rejection_; }
 
  private:
+  bool is_close_search_path(const AccessPath& path) const;
+  // Of the relays other than the selected one.
+  void remove_other_paths(const std::function<bool(const AccessPath&)>& matches);
   bool is_obsolete(RelayConnection& connection);
   void select_connection(RelayConnection& successor);
   bool crosses_bottleneck(const AccessPath& path) const;
@@ -74,6 +82,8 @@ class AttachmentSet {
   // The relay to which the peer sends its originals, by its last report.
   std::optional<RelayId> peer_egress_;
   std::optional<RejectReason> ticket_rejection_;
+  // Set between start_close_search and stop_close_search, to the ID of the last path before it.
+  std::optional<PathId> close_search_start_id_;
   uint32_t promotion_count_ = 0;
 };
 

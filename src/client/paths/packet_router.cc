@@ -56,7 +56,10 @@ bool PacketRouter::send_by_plan(const Packet& packet, const MessageOptions& opti
 
 bool PacketRouter::send_on_pair(const CandidatePair& pair, Packet packet, const MessageOptions& options,
                                 bool is_charged, RelayId second_egress) {
-  const RelayConnection& connection = *attachments_.find_connection(pair.path_id);
+  // The plan is not updated after a close, which can still remove paths.
+  const RelayConnection* found = attachments_.find_connection(pair.path_id);
+  if (found == nullptr) return false;
+  const RelayConnection& connection = *found;
   if (is_charged && !attachments_.charge_recovery(connection, packet.body.size())) return false;
   PacketHeader& header = packet.header;
   // The peer has reported the delay of the link on which it receives now.

@@ -25,6 +25,12 @@ constexpr Duration kStandbyListRequestInterval = 10s;
 constexpr Duration kMaxListSpacing = 500ms;
 // Three heartbeats of a background path.
 constexpr Duration kMinStandbyQueueTime = 6s;
+// The hellos of more would delay a hang-up in the queue of a stalled radio.
+constexpr int kOtherRelayCount = 3;
+
+bool is_reachable(const LocalNetwork& network, const SocketAddress& address) {
+  return address.ip.is_ipv4() ? network.config.has_ipv4 : network.config.has_ipv6;
+}
 
 }  // namespace
 
@@ -140,15 +146,32 @@ void PathDialler::redial_selected(const RelayConnection& selected, std::list<Loc
   for (LocalNetwork& network : networks) require_relay(*find_relay(selected.get_path().relay), network);
 }
 
-void PathDialler::dial_relay(size_t attempt_index, std::list<LocalNetwork>& networks) {
+void PathDialler::dial_relay(size_t attempt_index, RelayId first_relay, std::list<LocalNetwork>& networks) {
   demand_ = {};
   InlineVector<const RelayRow*, kMaxContactCount> rows;
   for (const RelayRow& row : relays_) rows.push_back(&row);
   if (rows.empty()) return;
-  std::ranges::sort(rows, {}, [this](const RelayRow* row) {
-    return std::tuple(row->contact.id != context_.confirmed_primary, is_stale(*row), row);
-  });
+  std::ranges::sort(
+      rows, {}, [&](const RelayRow* row) { return std::tuple(row->contact.id != first_relay, is_stale(*row), row); });
   for (LocalNetwork& network : networks) require_relay(*rows[attempt_index % rows.size()], network);
+}
+
+void PathDialler::dial_other_relays(std::list<LocalNetwork>& networks) {
+  const auto get_rank = [this](const RelayRow& row) {
+    return std::tuple(has_path([&](const AccessPath& path) { return path.relay == row.contact.id; }),
+                      context_.now < row.validator.get_retry_time(), is_stale(row),
+                      has_path([&](const AccessPath& path) { return path.region == row.contact.region; }));
+  };
+  for (int index = 0; index < kOtherRelayCount; ++index) {
+    const RelayRow& relay = *std::ranges::min_element(relays_, {}, get_rank);
+    if (std::get<0>(get_rank(relay))) return;
+    for (LocalNetwork& network : networks) {
+      for (const SocketAddress& address : relay.contact.addresses) {
+        if (is_reachable(network, address) && connections_.size() < kMaxAccessPathCount)
+          require_carrier(relay, network, address, Transport::kUdp);
+      }
+    }
+  }
 }
 
 bool PathDialler::covers_relay(const RelayConnection& connection) const {
@@ -226,9 +249,7 @@ void PathDialler::add_standbys(LocalNetwork& network) {
 }
 
 bool PathDialler::require_relay(const RelayRow& relay, LocalNetwork& network) {
-  const auto is_reachable = [&](const SocketAddress& address) {
-    return address.ip.is_ipv4() ? network.config.has_ipv4 : network.config.has_ipv6;
-  };
+  const auto is_dialable = [&](const SocketAddress& address) { return is_reachable(network, address); };
   const auto is_relay_path = [&](const AccessPath& path) {
     return path.relay == relay.contact.id && path.carrier.network_id == network.id;
   };
@@ -250,7 +271,7 @@ bool PathDialler::require_relay(const RelayRow& relay, LocalNetwork& network) {
   if (!is_selected && demand_.expects_stalls && !has_path(std::mem_fn(&AccessPath::is_valid)) && !demand_.is_searching)
     return has_path(is_relay_path);
   if (!has_path(is_relay_path) &&
-      (std::ranges::none_of(relay.contact.addresses, is_reachable) || context_.now < relay.validator.get_retry_time() ||
+      (std::ranges::none_of(relay.contact.addresses, is_dialable) || context_.now < relay.validator.get_retry_time() ||
        !network.dial_bucket.take_tokens(context_.now, demand_.expects_stalls ? 3 : 1, kMaxDialsPerSecond,
                                         2 * kMaxDialsPerSecond)))
     return false;
@@ -259,7 +280,7 @@ bool PathDialler::require_relay(const RelayRow& relay, LocalNetwork& network) {
       is_selected && demand_.needs_alternatives && !network.last_mile->has_narrow_queue(context_.now);
   const bool tries_tls = context_.config.has_tls && (needs_tls || may_be_throttled || allows_tls(relay, network));
   for (const SocketAddress& address : relay.contact.addresses) {
-    if (!is_reachable(address)) continue;
+    if (!is_dialable(address)) continue;
     require_carrier(relay, network, address, Transport::kUdp);
     if (tries_tls) require_carrier(relay, network, address, Transport::kTls);
   }

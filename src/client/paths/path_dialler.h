@@ -42,9 +42,12 @@ class PathDialler {
   void add_connections(const DialDemand& demand, std::list<LocalNetwork>& networks);
   // Dials further paths to the relay of selected, and no other.
   void redial_selected(const RelayConnection& selected, std::list<LocalNetwork>& networks);
-  // Dials one relay while there is no path. The attempts take the last primary, the relays of the newest list, and then
-  // the others, in turn.
-  void dial_relay(size_t attempt_index, std::list<LocalNetwork>& networks);
+  // Dials one relay while there is no path. The attempts take first_relay, the relays of the newest list, and then the
+  // others, in turn.
+  void dial_relay(size_t attempt_index, RelayId first_relay, std::list<LocalNetwork>& networks);
+  // Dials a few relays that have no path over UDP, if possible in regions that have none.
+  void dial_other_relays(std::list<LocalNetwork>& networks);
+  PathId get_last_path_id() const { return last_path_id_; }
   const DialDemand& get_demand() const { return demand_; }
   Instant get_update_time() const { return update_time_; }
   // Whether connection has failed for good, which starts its relay's backoff.

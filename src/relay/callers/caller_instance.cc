@@ -127,6 +127,15 @@ void CallerSession::handle_request(CallerLink& /*link*/, const CallerLocation& l
   parts_.relay_messages.publish_location(grant_.call_id, grant_.participant, request);
 }
 
+// This relay is about to forget the instance. A predecessor's late hang-up would then end the call of a peer that has
+// restarted, and so knows of neither.
+void CallerSession::publish_silent_successor() {
+  const bool is_due = is_primary() && !heartbeat_.is_closed && get_silence_duration() > kSessionTimeout / 2 &&
+                      (heartbeat_.has_other_instance || predecessor_ != Predecessor::kUnknown);
+  if (!std::exchange(has_published_silence_, is_due) && is_due)
+    handle_request(*selected_link_, CallerLocation{.uptime_ms = heartbeat_.uptime_ms});
+}
+
 // An instance that attaches only to close replaces nobody. It repeats its hang-up until the older one has answered, or
 // has timed out.
 bool CallerSession::awaits_silent_predecessor() const {

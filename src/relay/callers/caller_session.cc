@@ -116,6 +116,7 @@ Instant CallerSession::run_maintenance() {
     // Ranks that changed one by one would move calls across the CPU limit.
     if (worker_.cpu.allows_rank_changes()) participant_->rank.update_rank(worker_.now);
     renew_grant();
+    publish_silent_successor();
   }
   return std::min(record_deadline_, close_deadline_);
 }

@@ -188,6 +188,7 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   bool awaits_silent_predecessor() const;
   void add_to_participant();
   void remove_from_participant();
+  void publish_silent_successor();
   // Selects the participant's current session, and advances the replacement of the others. Only that is irreversible.
   void order_instances();
   void take_over_call();
@@ -215,6 +216,7 @@ class CallerSession : public std::enable_shared_from_this<CallerSession> {
   Instant close_deadline_ = kNever;
   // As this relay saw it at takeover_time_.
   enum class Predecessor : uint8_t { kUnknown, kAttached, kEnded } predecessor_ = Predecessor::kUnknown;
+  bool has_published_silence_ = false;
   // Set with State::kClosed.
   SessionEnd final_end_ = SessionEnd::kLost;
 
