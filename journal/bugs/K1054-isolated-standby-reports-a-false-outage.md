@@ -21,3 +21,4 @@ A first version also called the client healthy after a real crash, and kept that
 On real processes with Chromium and Firefox and a partition of 15 s, 2 of 2 calls had the false status, a recorded gap of 14 s and 0.36 s of real loss at its end. With the fix, 3 of 3 had no event, gap or loss.
 
 **Cost.** After a crash, such a client's `peer_silent` comes after 3 to 3.6 s in place of 2 s. The control nodes' `no_relay` precedes both. The record keeps the standby's session, without counts, and its failover.
+A pause of the shared relay that ends just as the checks become frequent, after 3 s, cost a further gap of 0.3 to 0.5 s in 2 of 2 calls.

@@ -1048,6 +1048,28 @@ TEST_P(TurnSharedRelayTest, FrequentChecksShowTheOutageOfAClientWhosePeerDoesNot
               testing::ElementsAre(testing::Field(&CallerStatusChange::reason, StatusReason::kPeerSilent)));
 }
 
+// Both instances of the first client count the pause.
+TEST_P(TurnSharedRelayTest, PauseIsExpectedToCountTwiceIfOnlyOneClientFollows) {
+  clients_[1][1]->report_stream_end();
+  mesh_.pause_relay(1, 8s);
+  run_call(0, 0, 3s);
+  check_standby(100ms, 6s);
+  run_call(1, 0, 10s);
+  int64_t missed_count = 0;
+  for (const auto& clients : clients_) {
+    for (TurnTestClient* client : clients) client->refresh_allocation(0);
+  }
+  for (const RelayId relay : {1, 2}) {
+    for (const CallQuality& record : mesh_.get_relay(relay).build_load_report().ended_calls) {
+      if (record.participant == 0 && record.has_session())
+        missed_count += record.counts.expected_packets[0] - record.counts.on_time_packets[0];
+    }
+  }
+  // The pause has 400 packets.
+  EXPECT_LE(missed_count, 2 * 400);
+  report_expected_failure(missed_count > 400, "K1145: two relays count the same outage of a TURN client");
+}
+
 // The control nodes report the clients that a failed relay was the last to list.
 TEST_P(TurnSharedRelayTest, OnlyTheRelayThatGetsTheDataListsAClientDuringAPartition) {
   const auto count_listings = [&](RelayId relay) {
