@@ -4,8 +4,10 @@
 
 **Cause.** A rate change checked only the audio on the links. It raised the reservation of CPU, and nothing compared that with the capacity.
 
-**Fix.** An increase that a live primary cannot reserve gets 429 `relay_capacity`. A decrease always passes.
+**Fix.** An increase that a running primary cannot reserve gets 429 `relay_capacity`. A decrease always passes.
 
 **Test.** `PlacementTest.RateChangeGetsOnlyTheCpuThatAnAdmissionWould`.
 
-**Cost.** A call on a full relay cannot add video, even if another relay has room, because a reservation does not move.
+**Cost.** A call on a full relay cannot add video, even if another relay has room, because a reservation does not move. For the same reason, a call whose primary is down is not checked.
+
+**Its tester** saw the limit hold, except on a relay that the policy drains (550 of 550 changes passed). That now counts too.

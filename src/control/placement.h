@@ -16,7 +16,7 @@ struct PlacementFailure {
 // How many more callers of caller_cost, as from estimate_caller_cost, admission would place on the relay.
 uint32_t count_spare_callers(const RegionRelay& relay, const Reservations& reservations, uint32_t caller_cost);
 
-// Whether the primaries of the call can reserve its changed cost. One that is not live has no known limit.
+// Whether the primaries of the call can reserve its changed cost. One that does not run has no known limit.
 bool has_cpu_for_rate_change(const RegionMap& map, const Reservations& reservations, const CallRecord& current,
                              const CallRecord& changed);
 

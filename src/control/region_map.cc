@@ -102,6 +102,8 @@ void RegionMap::add_relays(Instant now, const Ledger& ledger, const RelayRegistr
     relay.is_draining = ledger.get_policy().drains_relay(contact) || (state != nullptr && state->report.draining);
     relay.is_running = state != nullptr && !state->is_silent(now) &&
                        (!state->report.draining || ledger.get_policy().drains_relay(contact));
+    // A relay that the policy drains keeps some calls, whose rates can change.
+    if (relay.is_running) relay.cpu_capacity = state->report.cpu_capacity.value_or(relay.cpu_capacity);
     if (state == nullptr || relay.is_draining || !registry.accepts_callers(now, *state)) continue;
     relay.live = true;
     relay.capacity_callers = state->report.capacity_callers;

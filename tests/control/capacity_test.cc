@@ -200,6 +200,11 @@ TEST_F(PlacementTest, RateChangeGetsOnlyTheCpuThatAnAdmissionWould) {
     mesh_.get_report(1).cpu_capacity = 1;
     run_for(1s);
     EXPECT_EQ(change_video(records[1], 3000).outcome, CallOutcome::kOk);
+    for (const bool is_drained : {true, false}) {
+      service_->change_policy({{{PolicyScope::kRelay, "a-0"}, is_drained}}, [](const auto&) {});
+      run_for(1s);
+      EXPECT_EQ(change_video(records[1], 4000).error.code, "relay_capacity");
+    }
     for (const CallRecord& record : records) execute_request({CallMethod::kDelete, record.call_name});
     mesh_.get_report(1).cpu_capacity.reset();
     run_for(1s);
