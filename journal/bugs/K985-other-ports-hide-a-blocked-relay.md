@@ -11,3 +11,6 @@ A regression of [K1082's fix](K1082-dead-ecmp-member-keeps-a-trunk-down.md). **F
 **Test.** `BlockedPortTest` fails without the fix. The original case passes again.
 
 **Cost.** If both ends of a dead member have lost all their other neighbours too, their trunk stays down, as on 0.3.0. In a mesh of two relays, a blocked port stays hidden.
+
+**Its tester** saw `status` name the relay in 7 of 7 runs. After an earlier dead ECMP member, it missed the block in 4 of 10: a lane that has stayed on its other port survives, so the relay is not isolated and redials the rest from other ports.
+`BlockedPortStatusTest` is the expected failure. Counting only lanes on the listening port was not tried; it would keep more trunks down, and the surviving one would still be up.

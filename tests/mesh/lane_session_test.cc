@@ -3,6 +3,7 @@
 
 #include "mesh/memory_mesh.h"
 #include "relay/lane_layout.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -139,6 +140,31 @@ TEST_P(BlockedPortTest, OtherSourcePortsAreDialledOnlyIfTheListeningPortHasATrun
 }
 
 INSTANTIATE_TEST_SUITE_P(Neighbours, BlockedPortTest, testing::Bool());
+
+TEST(BlockedPortStatusTest, TrunkOnAnotherPortIsExpectedToHideALaterBlock) {
+  const auto has_trunk_after_block = [](bool has_earlier_fault) {
+    MemoryMesh mesh({{}, {}, {}});
+    const auto block_port = [&](const std::set<SocketAddress>& destinations, Duration duration) {
+      // Only relay 3 has other ports, which follow its listening port.
+      mesh.filter = [&mesh, destinations, own = mesh.get_address(3)](MemoryMesh::Datagram& datagram) {
+        if (datagram.source == own) datagram.source.port += mesh.get_port_index();
+        if (datagram.source == own) return !destinations.contains(datagram.destination);
+        if (datagram.destination == own) return !destinations.contains(datagram.source);
+        if (datagram.destination.ip == own.ip)
+          datagram.port_index = std::exchange(datagram.destination.port, own.port) - own.port;
+        return true;
+      };
+      mesh.run_for(duration);
+    };
+    mesh.run_for(3s);
+    if (has_earlier_fault) block_port({mesh.get_address(1)}, 12s);
+    block_port({}, 15s);
+    block_port({mesh.get_address(1), mesh.get_address(2)}, 20s);
+    return std::ranges::any_of(mesh.get_relay(3).get_status().links, &LinkMeasurement::usable);
+  };
+  ASSERT_FALSE(has_trunk_after_block(false));
+  report_expected_failure(has_trunk_after_block(true), "K985: a trunk on another port hides a blocked listening port");
+}
 
 TEST(LaneDialTest, DialUsesASecretThatWasReloadedUnderTheSameId) {
   MemoryMesh mesh({{}, {}});

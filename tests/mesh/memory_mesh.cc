@@ -137,7 +137,8 @@ void MemoryMesh::run_for(Duration duration) {
 
 // Unless a worker is stalled, a datagram goes to a random worker, as on a kernel that does not steer.
 void MemoryMesh::deliver_datagram(Datagram& datagram) {
-  const NetworkPath source{.remote = datagram.source, .transport = datagram.transport};
+  const NetworkPath source{
+      .remote = datagram.source, .transport = datagram.transport, .port_index = datagram.port_index};
   for (size_t index = 0; index < relays_.size(); ++index) {
     if (!configs_[index].self.addresses.contains(datagram.destination)) continue;
     const size_t steering_byte = datagram.bytes.size() > kSteeringByteOffset ? datagram.bytes[kSteeringByteOffset] : 0;

@@ -19,6 +19,8 @@ class MemoryMesh {
     ByteVector bytes;
     // The streams of TLS have no handshake, loss or congestion control here.
     Transport transport = Transport::kUdp;
+    // The receiver's NetworkPath::port_index, which only a filter sets.
+    uint8_t port_index = 0;
   };
 
   struct Caller {
