@@ -68,6 +68,39 @@ windows = [{ name = "settled", from_s = 4, until_s = 6 }]
   EXPECT_GE(simulate_mean(text, "/windows/settled/video1/on_time_percent", 6), 90);
 }
 
+// K983. The callers' own links to the other region are clear. Without a bypass, 81% of the audio is on time.
+TEST(CongestionRegression, CallersBypassTrunksThatShedAudioAtSevereLoss) {
+  std::string text = std::string(kRegions) + R"(duration_s = 16
+links = [{ between = ["a", "b"], delay_ms = 20 }]
+calls = [{ name = "main", count = 20, from = "a", to = "b", video_kbit_s = [], access = { delay_ms = 10 } }]
+)";
+  for (const char* trunk : {R"("a-0", "b-0")", R"("a-0", "b-1")", R"("a-1", "b-0")", R"("a-1", "b-1")"}) {
+    text += std::string("[[events]]\nbetween = [") + trunk + R"(]
+at_s = 3
+action = "set_link"
+loss_percent = 70
+capacity_mbit_s = 1.5
+one_way = true
+)";
+  }
+  EXPECT_GE(simulate_mean(text, "/audio/on_time_percent", 4), 89);
+}
+
+// K1200. Half of the seeds have such a gap if the rate that was sent bounds the rise of the capacity.
+TEST(CongestionRegression, CapacityRecoversAtOnceWhenSevereLossProvesRandom) {
+  Scenario scenario = parse_scenario(std::string(kRegions) + R"(duration_s = 7
+warmup_s = 4
+links = [{ between = ["a", "b"], delay_ms = 20 }]
+calls = [{ name = "all", count = 20, from = "a", to = "b", video_kbit_s = [300, 800], access = { delay_ms = 10 } }]
+events = [{ at_s = 1, action = "set_link", between = ["a", "b"], loss_percent = 65, capacity_mbit_s = 10, one_way = true }]
+)",
+                                     "test.toml");
+  int long_gap_count = 0;
+  for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed)
+    long_gap_count += Simulation(scenario, 1).finish_run()["audio"]["max_gap_ms"] > 1000 ? 1 : 0;
+  EXPECT_LE(long_gap_count, 3);
+}
+
 // K108. In the order of their arrival, the old calls' packets wait behind the excess, and 0.8% are missed.
 TEST(CongestionRegression, OldestCallsPrecedeTheExcessAudioBehindAQueue) {
   const std::string text = R"(duration_s = 12.6

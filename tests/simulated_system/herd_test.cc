@@ -4,7 +4,6 @@
 
 #include "lab/scenario/scenario_parser.h"
 #include "lab/simulator/simulation.h"
-#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -62,9 +61,9 @@ events = [{ at_s = 3, action = "set_link", between = ["a", "b"], capacity_mbit_s
   EXPECT_LT(missed_percent / kSeedCount, 0.7);
 }
 
-// K1088. Case 853008 of the scorecard's herd. Its flows miss about four packets each, and a window may miss five.
-TEST(CollapsedLink, StalledLanesAreExpectedToHoldTheirAudioForAShortBatch) {
-  const Scenario scenario = parse_scenario(R"(duration_s = 6.6
+// K1088. Case 853008 of the scorecard's herd. Its flows miss about three packets each, and a window may miss five.
+TEST(CollapsedLink, StalledLanesDoNotHoldTheirAudioForAShortBatch) {
+  Scenario scenario = parse_scenario(R"(duration_s = 6.6
 warmup_s = 3.5
 regions = [{ name = "r0", relays = 9 }, { name = "r1", relays = 15 }, { name = "detour0", relays = 1 },
            { name = "detour1", relays = 5 }, { name = "detour2", relays = 5 }, { name = "detour3", relays = 3 }]
@@ -88,10 +87,14 @@ to = "r1"
 video_kbit_s = [300]
 access = { delay_ms = 20.786, jitter_ms = 22.665, loss_percent = 0.579 }
 )",
-                                           "test.toml");
-  const double bad_window_percent = Simulation(scenario, 1).finish_run()["audio"]["bad_window_percent"];
-  EXPECT_LE(bad_window_percent, 25);
-  report_expected_failure(bad_window_percent > 8, fmt::format("{:.1f}% of bad windows", bad_window_percent));
+                                     "test.toml");
+  std::vector<double> bad_window_percents;
+  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed)
+    bad_window_percents.push_back(Simulation(scenario, 1).finish_run()["audio"]["bad_window_percent"]);
+  EXPECT_LE(bad_window_percents.front(), 25);
+  std::ranges::sort(bad_window_percents);
+  // Lanes that await their batch in every stall give a median of about 15%.
+  EXPECT_LE(bad_window_percents[bad_window_percents.size() / 2], 6);
 }
 
 }  // namespace

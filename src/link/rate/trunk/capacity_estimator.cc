@@ -131,7 +131,7 @@ void CapacityEstimator::update_estimate(Instant now, const LanePool& pool, const
   if (is_probing()) return continue_probe(now, pool);
   DataRate fitted_capacity = get_fit().capacity;
   // The rate of a single period can be a multiple of the true one, and the model may follow it.
-  if (phase_ == Phase::kHold && fitted_capacity > capacity_) {
+  if (phase_ == Phase::kHold && fitted_capacity > capacity_ && !has_severe_random_loss()) {
     const DataRate sent_rate = pool.sum_delivery({now - kProbeThroughputWindow}).send_rate;
     fitted_capacity = std::min(fitted_capacity, std::max(capacity_, sent_rate * kMaxEstimateError));
   }
@@ -167,6 +167,10 @@ bool CapacityEstimator::is_probed_capacity_valid(Instant now, const LanePool& po
 const PathFit& CapacityEstimator::get_fit() const {
   return phase_ == Phase::kUnlimited ? model_.get_unlimited_fit() : model_.get_bottleneck_fit();
 }
+
+// Such loss first passes for overflow, and the rate falls far below the capacity. So the rate that was sent does not
+// bound the capacity that the model finds once it has told the two apart.
+bool CapacityEstimator::has_severe_random_loss() const { return get_fit().random_loss > kMaxUsualLoss; }
 
 // Before random loss. Zero until the phase has feedback for half of window.
 DataRate CapacityEstimator::measure_throughput(Instant now, const LanePool& pool, Duration window) const {
@@ -227,7 +231,7 @@ CapacityEstimator::Phase CapacityEstimator::choose_phase(Instant now, const Lane
     case Phase::kProbe:
       if (evidence > kProbeEndEvidence) return Phase::kHold;
       // The copies for severe loss need a multiple of the media's cost at once.
-      if (evidence < kMinHoldEvidence && get_fit().random_loss > kMaxUsualLoss) return Phase::kUnlimited;
+      if (evidence < kMinHoldEvidence && has_severe_random_loss()) return Phase::kUnlimited;
       // The flows that have left return at once to a region pair without a limit, so it must have room for them too.
       if (capacity_ >= std::max(std::max(needs_.media_cost, probe_start_capacity_) * kSufficientHeadroom, peak_demand_))
         return Phase::kUnlimited;
@@ -281,7 +285,8 @@ void CapacityEstimator::enter_phase(Instant now, Phase phase) {
   } else if (phase == Phase::kHold) {
     displaced_capacity_ = {};
   } else if (phase == Phase::kProbe) {
-    const DataRate start_capacity = std::min(get_fit().capacity, capacity_);
+    const DataRate start_capacity =
+        has_severe_random_loss() ? get_fit().capacity : std::min(get_fit().capacity, capacity_);
     model_.limit_evidence(get_fit().capacity, kProbeStartEvidence);
     probe_rate_ = probe_start_capacity_ = capacity_ = std::max(start_capacity, probed_capacity_ * kHoldGain);
   }

@@ -60,6 +60,7 @@ class CapacityEstimator {
   };
 
   const PathFit& get_fit() const;
+  bool has_severe_random_loss() const;
   void add_period(Instant now, const Delivery& period);
   void bound_capacity_after_outage(Instant now, const LanePool& pool);
   DataRate measure_throughput(Instant now, const LanePool& pool, Duration window) const;

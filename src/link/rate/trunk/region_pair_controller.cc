@@ -24,6 +24,8 @@ constexpr DataRate kMinDeferringRate = DataRate::from_kbit_s(500);
 // A path's loss may be overflow at an overestimated capacity, which only a lower rate reveals. So shed audio leaves
 // that share of the capacity unused, up to this.
 constexpr double kMaxLossMargin = 0.12;
+// Above this loss, the margin within the cost of repair is about half of that or more, and replaces it.
+constexpr double kMaxLossWithMargin = 0.3;
 // The utilizations of audio fall by what drains a queue in this time.
 constexpr Duration kDrainTime = 650ms;
 constexpr double kMaxDrainShare = 0.15;
@@ -188,9 +190,11 @@ Priority RegionPairController::choose_priority_limit(Instant now, const PoolLoad
       now - std::min(pacing_start_time_, now) < kBurstHoldTime) {
     return std::min(allocation_.priority_limit, kEstablishedAudioLimit);
   }
-  const double media_share = 1 / get_repair_cost_factor(estimator_.get_path_loss());
+  const double path_loss = estimator_.get_path_loss();
+  const double media_share = 1 / get_repair_cost_factor(path_loss);
   const double drain_share = std::min(to_seconds(get_audio_delay(load)) / to_seconds(kDrainTime), kMaxDrainShare);
-  const double audio_share = media_share * (1 - std::min(estimator_.get_path_loss(), kMaxLossMargin));
+  const double loss_margin = path_loss > kMaxLossWithMargin ? 0 : std::min(path_loss, kMaxLossMargin);
+  const double audio_share = media_share * (1 - loss_margin);
   // Overhead is mostly the redundancy of audio, which precedes video and yields to other audio.
   const auto find_limit = [&](double video_utilization, double audio_utilization) {
     return std::max(load.offered.find_limit((capacity * video_utilization - load.overhead) * media_share),

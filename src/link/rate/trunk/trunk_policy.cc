@@ -29,6 +29,9 @@ constexpr Duration kStalledBatchDelay = 15ms;
 constexpr Duration kMaxStalledBatchDelay = 60ms;
 // A smaller lag may be a longer path with jitter, which long batches would make look like a bottleneck.
 constexpr Duration kMinLongBatchLag = 300ms;
+// Late acknowledgements with a smaller lag may be the onset of a collapse, in which the wait for a complete batch costs
+// each flow about half a packet.
+constexpr Duration kMaxOnsetLag = 150ms;
 constexpr Duration kSlowProbeInterval = 100ms;
 constexpr Duration kStalledControlInterval = 250ms;
 // One late acknowledgement may precede a cut by chance. A queue is seen to grow within this time.
@@ -293,6 +296,7 @@ void TrunkPolicy::decide_stall(const LinkSummary& summary, RateDecision& decisio
   // A policer or a full queue drops the tail of each batch.
   if (!allocation_.is_policed && !allocation_.expects_overflow)
     decision.batch_delay = choose_stalled_batch_delay(summary);
+  decision.completes_batches = allocation_.ack_delay != AckDelayState::kLate || get_ack_lag(summary) >= kMaxOnsetLag;
   decision.control_waits_for_audio = true;
   // The end of a cut is known only from the answer to a probe.
   if (allocation_.ack_delay == AckDelayState::kOverdue) return;
