@@ -92,3 +92,15 @@ Simulated, against the commit before. No promise was broken in 150 new seeds of 
 deadline, wire_cost_audio and capacity_fall, false and missing statuses stayed at 0. The bytes of wire_cost_audio went from 6.23 to 6.24 per payload byte.
 
 On real processes, two runs with 194 calls, reopenings and 12 relay faults had 742,277 deliveries, and no wrong count, status or record.
+
+## Complaints of a record checker that are not false answers
+
+A model-written checker compares the SDK's figures and the records with the packets of a mesh under random faults. These kinds of complaint remain.
+
+| Complaint | Evidence |
+|---|---|
+| Too few or too many expected packets, or such a gap, in an outage that lasts from the opening or until the end | The difference is in `estimated_packets`. The peer paused, spoke or was suspended in that time, and nothing that said so had arrived. |
+| An instance that is offline throughout, or hears no report, expects no packet of a layer | It has [the input of a call that nobody joined](undecidable-statuses.md), or of a peer without video. |
+| One node has `is_complete = false` | It [missed records](bugs/K1184-needless-incomplete-records.md) of a relay that crashed during its own fault, and the call began while its ledger lagged. |
+| `GET` returns other tickets than `PUT` | The region of their relays was down, for which docs/control-api.md promises new ones. |
+| A message is `UNKNOWN` a second after the peer's move | The successor took 1.1 s to connect, so the message had gone to the older instance. |

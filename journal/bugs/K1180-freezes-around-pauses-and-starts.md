@@ -22,3 +22,6 @@ and 5 of 160 seeds were under 98%, against 4 before. That freeze now counts from
 **Tests.** `FreezeRecordTest`, `FreezeStartTest` and `CallStatisticsTest.OutageAtTheStartOfThePeerIsCounted`.
 
 **What remains.** Of several pauses in one outage, the receiver learns only the last (the expected failure `FreezeRecordTest.EarlierOfTwoPauses*`). The SDK of 0.3.0 and TURN clients report none, nor does a hang-up that a relay has stored.
+
+The first picture has a second from the first report, so up to 1.5 s of waiting is no freeze (the expected failure `FreezeStartTest.VideoThatNever*`); 0.3.0 counted none of that wait. Without that second, slow video whose first frame
+preceded the connection had a freeze, and `CallStatisticsTest.SlowVideoWhoseFirstFrame*` failed.

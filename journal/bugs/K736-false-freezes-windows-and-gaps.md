@@ -12,6 +12,6 @@ The first fix of the windows counted the packets that the first report revealed.
 
 **Cost.** None measured.
 
-**What remains.** An outage just after the very first packet, or after a change of the frame length, is still measured with the previous interval.
+**What remains.** An outage just after a change of the frame length is still measured with the previous interval.
 
 **Tests.** `VideoStartTest.FreezeEndsWithALayerThatWasUnsubscribed`, `SuspendedSenderTest` and `AudioGapMeterTest`.

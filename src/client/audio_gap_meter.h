@@ -20,6 +20,8 @@ class AudioGapMeter {
     const Duration send_span = send_time - last_->send_time;
     const int64_t packet_count = index - last_->index;
     record_gap(now - last_->time - (packet_count > 0 ? get_pause(send_span, packet_count) : 0us));
+    if (sample_count_ < kIntervalSampleCount && packet_count > std::max<int64_t>(early_loss_.packet_count, 1))
+      early_loss_ = {now - last_->time, send_span, packet_count};
     packet_count == 1 && !last_->is_contact ? record_successive_packet(send_span) : discard_batch();
     last_ = packet_count > 0 ? Delivery{now, send_time, index} : Delivery{now, last_->send_time, last_->index};
   }
@@ -50,6 +52,13 @@ class AudioGapMeter {
 
   static constexpr int kIntervalSampleCount = 16;
 
+  // The time between two deliveries, between their sends, and the difference of their indexes.
+  struct Loss {
+    Duration duration{};
+    Duration send_span{};
+    int64_t packet_count = 0;
+  };
+
   // Half of the shortest interval that relays allow.
   static constexpr Duration kMaxIntervalInBatch = 4ms;
 
@@ -78,6 +87,8 @@ class AudioGapMeter {
     first_sample_sum_ += send_span;
     const Duration mean = first_sample_sum_ / ++sample_count_;
     if (mean > kAssumedAudioInterval) interval_ = mean;
+    if (sample_count_ == kIntervalSampleCount)
+      record_gap(early_loss_.duration - get_pause(early_loss_.send_span, early_loss_.packet_count));
   }
 
   // The part of span that packet_count packets do not fill, if it exceeds a quarter's error of interval_.
@@ -90,6 +101,8 @@ class AudioGapMeter {
   Duration interval_ = kAssumedAudioInterval;
   int sample_count_ = 0;
   Duration first_sample_sum_{};
+  // The largest before the first samples are complete, which is measured again with their interval.
+  Loss early_loss_;
   Duration batch_span_{};
   int64_t batch_size_ = 0;
   bool has_seen_pause_ = false;

@@ -514,6 +514,17 @@ TEST(AudioGapMeterTest, OutageOfASenderOfBatchesCountsWhole) {
   }
 }
 
+// K1190. Only packets of DTX precede the outage, in which 40 frames of 60 ms are lost.
+TEST(AudioGapMeterTest, OutageBeforeTheFirstSpeechIsMeasuredWithItsInterval) {
+  AudioGapMeter meter;
+  const auto deliver_packet = [&](PacketIndex index, Duration time) {
+    meter.record_delivery(Instant{} + time, Instant{} + time, index);
+  };
+  for (const PacketIndex index : {0, 1, 2}) deliver_packet(index, index * 400ms);
+  for (PacketIndex index = 0; index < 20; ++index) deliver_packet(42 + index, 7s + index * 60ms);
+  EXPECT_EQ(meter.get_longest_gap(Instant{}, 0), 2400ms);
+}
+
 TEST(AudioGapMeterTest, OutageSoonAfterTheFirstLongFramesCountsWhole) {
   for (const Duration interval : {10ms, 40ms, 60ms, 120ms}) {
     AudioGapMeter meter;

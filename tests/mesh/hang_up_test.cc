@@ -714,7 +714,9 @@ class DeclineTest : public testing::Test {
 
 // The ringing caller asks for a stored hang-up only every 4 s.
 TEST_F(DeclineTest, ReachesAnotherRegionIfTheHomeRegionIsUnreachable) {
-  EXPECT_LT(measure_hang_up(mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}))), 6s);
+  const Duration delay = measure_hang_up(mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2})));
+  EXPECT_LT(delay, 6s);
+  report_expected_failure(delay > 3s, "K1029: a decline through another region takes over 3 s");
 }
 
 TEST_F(DeclineTest, HangUpJustAfterTheLossOfAllAttachedRelaysReachesAnotherRegion) {
@@ -727,7 +729,7 @@ TEST_F(DeclineTest, IsExpectedToBeSlowOverTlsIfTheHomeRegionIsUnreachable) {
   MemoryMesh::Caller& callee = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}), {.has_tls = true});
   const Duration delay = measure_hang_up(callee, /*has_udp=*/false);
   EXPECT_LT(delay, 16s);
-  report_expected_failure(delay > 6s, "K1029: over TLS, a hang-up dials one relay at a time, for 4 s each");
+  report_expected_failure(delay > 3s, "K1029: over TLS, a hang-up dials one relay at a time, for 4 s each");
 }
 
 // The relays outside the home region answer the search first.
