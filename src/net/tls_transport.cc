@@ -34,7 +34,7 @@ constexpr int kMaxAudioSegmentSize = 536;
 // Loss bounds TCP's rate in segments, so audio gets full ones if a packet would not fit a small one.
 constexpr uint32_t kSmallSegmentAudioKbitS = 160;
 constexpr int kFullSegmentSize = 1460;
-// A stream with small segments stays if none with full ones is established within this time, as at a small MTU.
+// A stream with small segments stays if none with larger ones is established within this time, as at a small MTU.
 constexpr Duration kResizeTimeout = 5s;
 // Fits an MTU of 1,280 over IPv6, since a network that blocks UDP may block the ICMP of path MTU discovery too.
 constexpr int kMaxVideoSegmentSize = 1220;
@@ -390,6 +390,7 @@ void TlsTransport::raise_audio_rate(Instant now, uint32_t audio_kbit_s) {
   const bool had_large_segments = uses_large_audio_segments();
   config_.audio_kbit_s = std::max(config_.audio_kbit_s, audio_kbit_s);
   if (uses_large_audio_segments() == had_large_segments) return;
+  is_resized_ = true;
   for (auto& [remote, peer] : peers_) peer.resize_deadline = now + kResizeTimeout;
 }
 
@@ -398,8 +399,11 @@ bool TlsTransport::uses_large_audio_segments() const {
 }
 
 int TlsTransport::choose_segment_size(const NetworkPath& path) {
-  if (path.transport != Transport::kTlsVideo)
-    return uses_large_audio_segments() ? kFullSegmentSize : kMaxAudioSegmentSize;
+  if (path.transport != Transport::kTlsVideo) {
+    if (!uses_large_audio_segments()) return kMaxAudioSegmentSize;
+    // A running call must not stall on an MTU that its small segments have passed.
+    return is_resized_ ? kMaxVideoSegmentSize : kFullSegmentSize;
+  }
   const Stream& previous = peers_.at(path.remote).get_stream(path.transport);
   const bool has_failed_soon =
       previous.reset_time != kDistantPast && previous.reset_time - previous.open_time < kMinVideoStreamLifetime;

@@ -178,6 +178,8 @@ class TlsTransport {
   // Cleared for good when a path seems to drop them.
   Instant outage_time_ = kDistantPast;
   bool allows_large_audio_segments_ = true;
+  // raise_audio_rate has changed the size of the segments.
+  bool is_resized_ = false;
   RecoveryBudget handshake_budget_;
   uint64_t refused_handshake_count_ = 0;
   uint64_t evicted_stream_count_ = 0;

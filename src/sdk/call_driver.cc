@@ -486,7 +486,10 @@ void CallDriver::poll_client() {
     sockets_.flush_datagrams();
     throw;
   }
-  sockets_.raise_audio_rate(client_.get_max_audio_kbit_s());
+  // Replacing a stream costs a round trip of audio, and small segments suffice without loss.
+  if (const StatusReason reason = client_.get_status_reason();
+      reason == StatusReason::kReceiveLoss || reason == StatusReason::kSendLoss || reason == StatusReason::kCongestion)
+    sockets_.raise_audio_rate(client_.get_max_audio_kbit_s());
   sockets_.flush_datagrams();
   negated_send_delay_.add_sample(now, now - read_clock(), kLocalDelayWindow);
   if (log_.is_enabled(WOVENLINE_LOG_INFO)) log_.record_path(client_.get_statistics());

@@ -581,6 +581,7 @@ TEST_F(TlsTransportTest, RaisedAudioRateReplacesAStreamWithSmallSegmentsOnce) {
     exchange_datagram();
     return server.last_source != first_source && segment_size > kAudioPacketSize;
   }));
+  EXPECT_LE(segment_size, 1220) << "the segments must fit an MTU of 1,280";
   const NetworkPath second_source = server.last_source;
   client.transport.raise_audio_rate(now, 500);
   for (int step = 0; step < 20; ++step) {
