@@ -20,7 +20,7 @@ drains more slowly. Gains are summed for each route, so duplicates do not count 
 | Gains count on a route whose packets were all late | `failover` lost 40 audio packets in place of 5, when callers returned to a relay that had been paused (`PacketsThatWaitedForAPausedRelay*`). One seed of `short_outage_of_a_very_narrow_access_link` had a gap of 2 s in place of 1.5 s, because the exchange crossed the queue. |
 | The fastest arrival of the last 2 to 3 s, which also finds a standstill behind a standing queue | A trunk that goes from 240 back to 20 ms every 10 s had 42% bad windows in place of none (3 seeds) |
 
-**Cost.** One heartbeat when a route's delay falls at once below its least, and the packets near the deadline until it is answered. That scenario loses 12,544 packets in 24 seeds, in place of 12,522.
+**Cost.** One heartbeat when a route's delay falls at once below its least, and the packets near the deadline until it is answered ([K1123](K1123-audio-is-lost-when-a-delay-falls-at-once.md)). That scenario loses 12,544 packets in 24 seeds, in place of 12,522.
 
-**What remains.** If one route has become slower by the standstill, the timestamps are those of its return to the earlier delay ([K1004](K1004-undecidable-false-bounds.md)). Only the last rule covers that.
+**What remains.** If one route has become slower by the standstill, the timestamps are those of its return to the earlier delay ([K1004](K1004-undecidable-false-bounds.md)). Only the last rule covers that, and `StandstillIsExpectedToStayHidden*` is its expected failure.
 Nor is a standstill found in a route's first 0.5 s, on a slower route whose packets were all late, or for its last part, which is under one interval between packets.

@@ -32,7 +32,7 @@ Neither is kept, so their cost on world_mobile and the scorecard was not measure
 ## Open: a second fault cancels the first
 
 `FalseKernelsRarelyGiveAFalseBound` plays four random faults, of which about a fifth are false steps or reboots. 40 of 4,000 new cases have a false bound, of up to half of a trunk's asymmetry. In those that were traced, a standstill, a step or a route change of
-about the error's size looks like its correction, or a report is too wide to show a step. [K1121](K1121-wide-report-cancels-a-step.md) and [K1122](K1122-steps-and-standstills-beside-route-changes.md) have fixed those that were decidable, and [K1004](K1004-undecidable-false-bounds.md#false-kernels) has the proofs of the rest.
+about the error's size looks like its correction, or a report is too wide to show a step. [K1121](K1121-wide-report-cancels-a-step.md) and [K1122](K1122-steps-and-standstills-beside-route-changes.md) have fixed the decidable ones that were traced. [K1004](K1004-undecidable-false-bounds.md#false-kernels) has the proofs of the rest, apart from [K1124](K1124-false-bounds-without-a-proof.md).
 
 Tried: each trunk also covers the last report that nothing had contradicted. That gave 18 false bounds in 2,400 cases in place of 22, and protects only until drift has widened that report, so it was not kept.
 

@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "support/expected_failure.h"
+
 namespace wovenline {
 namespace {
 
@@ -96,6 +98,22 @@ TEST_F(FlowReceiverTest, PacketsThatWaitedThroughAShortStandstillAreAgedByIt) {
   EXPECT_EQ(context.clock.suspicion_time, context.now);
 }
 
+TEST_F(FlowReceiverTest, StandstillIsExpectedToStayHiddenAfterAFasterRoute) {
+  uint16_t sequence = 0;
+  ASSERT_TRUE(is_delivered(980ms, sequence++));
+  for (Duration time = 2s; time <= 3s; time += 20ms) {
+    set_time(time);
+    ASSERT_TRUE(is_delivered(time - 280ms, sequence++));
+  }
+  // The clock stands still for 240 ms, so six of these are late.
+  for (Duration send_time = 2740ms; send_time <= 2960ms; send_time += 20ms)
+    receive_packet(receiver, send_time, sequence++);
+  int delivered_count = 0;
+  while (receiver.pop_packet()) ++delivered_count;
+  EXPECT_GE(delivered_count, 6);
+  report_expected_failure(delivered_count > 6, "K1004: packets that waited through a standstill are delivered late");
+}
+
 TEST_F(FlowReceiverTest, FasterEarlierRouteHidesNoStandstill) {
   receive_audio(1s, 2s, 20ms);
   route = {1, 2};
@@ -106,6 +124,7 @@ TEST_F(FlowReceiverTest, FasterEarlierRouteHidesNoStandstill) {
   int delivered_count = 0;
   while (receiver.pop_packet()) ++delivered_count;
   EXPECT_EQ(delivered_count, 6);
+  report_expected_failure(delivered_count < 12, "K1123: a delay that falls at once gives these arrivals, all in time");
 }
 
 TEST_F(FlowReceiverTest, QueueThatDrainsOnANewRouteHoldsBackNoAudio) {

@@ -432,6 +432,15 @@ TEST(RandomClockFaultTest, FalseKernelsRarelyGiveAFalseBound) {
   if (false_count > 0) report_expected_failure(true, "false kernels with further faults:\n" + results.false_bounds);
 }
 
+// K1124. Their false bounds are of no kind that has a twin.
+TEST(RandomClockFaultTest, UnexplainedSeedsHaveAFalseBoundOfUnder60Milliseconds) {
+  for (const uint64_t seed : {11'012'148, 11'012'335, 11'024'408, 11'048'891, 11'075'244, 11'078'876}) {
+    const RandomClockNetwork network(seed, Fault::kFalseReboot);
+    ASSERT_LT(network.get_false_bound(), 60ms);
+    report_expected_failure(network.get_false_bound() > 0us, network.get_history());
+  }
+}
+
 // A false reboot and a false step that match a route change, and a step that nearly matches a standstill.
 TEST(RandomClockFaultTest, UndecidableFalseKernelsHaveAFalseBoundOfUnder30Milliseconds) {
   for (const uint64_t seed : {301'357, 302'959, 302'083}) {

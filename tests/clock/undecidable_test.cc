@@ -256,7 +256,7 @@ class ReturningTwin final : public TwinCall {
     } else {
       set_link(0, 1, {history.routes.back().forward - history.shift, history.routes.back().reverse + history.shift});
     }
-    run_for(8s);
+    run_for(6s);
     replace_call({1ms}, {1ms});
     run_for(2s);
   }
