@@ -1,6 +1,8 @@
 // GET /v1/events on real nodes.
 #include "control_process/supervision_fixture.h"
 #include "runtime/control/event_cursor.h"
+#include "runtime/control/observation_exchange.h"
+#include "wire/message_codec.h"
 
 namespace wovenline {
 namespace {
@@ -34,6 +36,19 @@ class EventStreamTest : public SupervisionTest {
       const std::string name = "call-" + std::to_string(admitted_calls_.size());
       admit_call(name);
       cluster_->send_until_decided("DELETE", "/v1/calls/" + name);
+    }
+  }
+
+  // A node is ready before it has copied the observations of the others.
+  void wait_until_each_node_knows_a_degradation() {
+    const HttpRequest request =
+        make_peer_request(load_control_config(get_node_file(0, ".toml")), std::string(kObservationsPath), "0");
+    for (size_t node = 0; node < cluster_->get_node_count(); ++node) {
+      cluster_->wait_until("the node knows the degradation", [&] {
+        const HttpResult result = cluster_->get_client().fetch_response(cluster_->get_url(node), request, 10s);
+        return result.has_status(200) &&
+               !decode_message<CallObservations>(to_bytes(result.response->body)).value().degradations.empty();
+      });
     }
   }
 
@@ -80,11 +95,13 @@ TEST_F(EventStreamTest, OpeningAfterARollingRestartEndsAnEarlierDegradation) {
     mesh.get_report(1).status_changes = {{call_id, 0, StatusReason::kSendLoss}};
   });
   wait_for_status(true);
+  wait_until_each_node_knows_a_degradation();
   cluster_->modify_mesh([](SyntheticMesh& mesh) { mesh.get_report(1).status_changes.clear(); });
   for (size_t node = 0; node < 3; ++node) {
     cluster_->kill_node(node);
     cluster_->start_node(node);
     cluster_->wait_until_ready();
+    wait_until_each_node_knows_a_degradation();
   }
   take_first_cursor(0);
   cluster_->modify_mesh(

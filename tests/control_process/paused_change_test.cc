@@ -38,7 +38,12 @@ TEST_F(PausedChangeTest, IsRefusedByTheLeaderAndByAFollower) {
       "DELETE", "/v1/calls/first", {{"Authorization", std::string("Bearer ") + ControlCluster::kApiToken}}};
   const size_t leader = cluster_->wait_for_leader();
   for (const size_t node : {(leader + 1) % 3, leader}) {
-    EXPECT_TRUE(client.fetch_response(cluster_->get_url(node), deletion, 60s).has_status(503));
+    // An election can refuse the request first.
+    cluster_->wait_until("the deletion is refused for its age", [&] {
+      const HttpResult result = client.fetch_response(cluster_->get_url(node), deletion, 60s);
+      EXPECT_TRUE(result.has_status(503));
+      return HasFailure() || result.response->body.find("has waited too long") != std::string::npos;
+    });
     expect_all_calls_present();
   }
 }

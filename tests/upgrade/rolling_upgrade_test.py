@@ -93,17 +93,21 @@ class RollingUpgradeTest(UpgradeTestCase):
                 if not any(self.list_records(call_id, node) for node in CONTROLS)]
 
     def test_calls_records_events_and_rules_survive(self):
-        self.upgrade_loaded_mesh(is_leader_last=True)
+        self.upgrade_loaded_mesh(leader_index=2)
+        self.assertEqual(self.list_calls_without_a_record(), [])
+
+    def test_leader_second_loses_nothing(self):
+        self.upgrade_loaded_mesh(leader_index=1)
         self.assertEqual(self.list_calls_without_a_record(), [])
 
     def test_leader_first_is_expected_to_lose_only_records_of_unanswered_calls(self):
-        self.upgrade_loaded_mesh(is_leader_last=False)
+        self.upgrade_loaded_mesh(leader_index=0)
         lost_count = len(self.list_calls_without_a_record())
         # Those of the old leader's last 15 s and of its stop, at up to ten calls a second.
         self.assertLess(lost_count, 200)
         print("EXPECTED FAILURE:" if lost_count else "UNEXPECTED PASS:", "K1164: a leader of 0.3.0 discards records")
 
-    def upgrade_loaded_mesh(self, is_leader_last):
+    def upgrade_loaded_mesh(self, leader_index):
         self.install_release(PREVIOUS_DIRECTORY / "build", "previous")
         previous_program = self.program
         self.start_mesh()
@@ -128,7 +132,8 @@ class RollingUpgradeTest(UpgradeTestCase):
             stack.callback(self.is_stopping.set)
             tasks = [executor.submit(self.admit_and_delete_calls), executor.submit(self.follow_events)]
             leader = self.call_any_node("/v1/status")[1]["leader"]
-            for name in sorted(CONTROLS, key=lambda name: (name == leader) == is_leader_last) + RELAYS:
+            followers = [name for name in CONTROLS if name != leader]
+            for name in [*followers[:leader_index], leader, *followers[leader_index:], *RELAYS]:
                 if name in CONTROLS:
                     time.sleep(CONTROL_RESTART_INTERVAL_S)
                 self.restart_nodes([name])
