@@ -117,9 +117,10 @@ void WallClockClaim::record_standstill(Instant now, const RelativeInterval& prev
   const OffsetInterval step_sum = steps_.get_sum(now);
   // Only a later step corrects a standstill, so an earlier one of the same size must not cancel.
   const bool has_earlier_step = !step_sum.contains(standstill_sum_) && steps_.get_step_time() <= previous.time;
-  // No route imitates this one, so it adds to each of the earlier ones.
-  if (!previous.get_offset_at(now).overlaps(sample))
-    standstill_range_ = standstill_range_.extend_to(standstill_range_.shift_by(distance));
+  // No route imitates one that causality proves. Any of the shifts before and after it may add to it.
+  has_proven_standstill_ = (has_proven_standstill_ && standstill_range_ != OffsetInterval{}) ||
+                           !previous.get_offset_at(now).overlaps(sample);
+  if (has_proven_standstill_) standstill_range_ = standstill_range_.extend_to(standstill_range_.shift_by(distance));
   if (has_earlier_step && (step_sum + standstill).contains(0us)) {
     deferred_standstill_ = distance;
   } else if (last_report_) {

@@ -118,6 +118,8 @@ class WallClockClaim {
   Duration standstill_sum_{};
   // The longest of those that lowered the offset, and of those that raised it.
   OffsetInterval standstill_range_;
+  // Causality has proven one of those, so standstill_range_ has the sums of each direction.
+  bool has_proven_standstill_ = false;
   // One that would have cancelled an earlier step. It counts when that step is undone.
   Duration deferred_standstill_{};
   // Causality allows the time after a step, which may be the correction of the time that accepted_ has.

@@ -375,7 +375,7 @@ TEST(RandomClockFaultTest, StandstillsBesideOtherChangesGiveNoFalseBound) {
 // The tolerances of a step and a standstill, or of two standstills, add up to the size of one of them.
 TEST(RandomClockFaultTest, StandstillsThatOtherChangesNearlyCancelGiveNoFalseBound) {
   expect_no_false_bound({203'316, 405'019, 1'007'054, 2'010'252, 2'014'156, 2'035'941, 2'048'030, 2'073'864, 2'084'682,
-                         3'022'397, 4'007'261, 4'014'634, 5'070'721},
+                         3'022'397, 4'007'261, 4'014'634, 5'070'721, 13'086'794},
                         Fault::kRelayStandstill);
 }
 
@@ -399,7 +399,7 @@ TEST(RandomClockFaultTest, WideReportDoesNotCancelAStepOrAStandstill) {
 // Only some of a trunk's shifts are standstills, or a step seems impossible until a standstill has been measured.
 TEST(RandomClockFaultTest, StepsAndStandstillsBesideRouteChangesGiveNoFalseBound) {
   expect_no_false_bound(
-      {302'637, 303'119, 306'371, 309'308, 312'665, 312'911, 315'858, 324'070, 329'726, 339'398, 9'006'952},
+      {302'637, 303'119, 306'371, 309'308, 312'665, 312'911, 315'858, 324'070, 329'726, 339'398, 9'006'952, 11'078'876},
       Fault::kFalseReboot);
 }
 
@@ -434,7 +434,7 @@ TEST(RandomClockFaultTest, FalseKernelsRarelyGiveAFalseBound) {
 
 // K1124. Their false bounds are of no kind that has a twin.
 TEST(RandomClockFaultTest, UnexplainedSeedsHaveAFalseBoundOfUnder60Milliseconds) {
-  for (const uint64_t seed : {11'012'148, 11'012'335, 11'024'408, 11'048'891, 11'075'244, 11'078'876}) {
+  for (const uint64_t seed : {11'012'148, 11'012'335, 11'024'408, 11'048'891, 11'075'244}) {
     const RandomClockNetwork network(seed, Fault::kFalseReboot);
     ASSERT_LT(network.get_false_bound(), 60ms);
     report_expected_failure(network.get_false_bound() > 0us, network.get_history());
