@@ -22,5 +22,7 @@ drains more slowly. Gains are summed for each route, so duplicates do not count 
 
 **Cost.** One heartbeat when a route's delay falls at once below its least, and the packets near the deadline until it is answered ([K1123](K1123-audio-is-lost-when-a-delay-falls-at-once.md)). That scenario loses 12,544 packets in 24 seeds, in place of 12,522.
 
+**Its tester** found that cost on real processes: 2 or 3 packets a flow for a fall of 130 ms. The fix stays, because late packets are the worse fault.
+
 **What remains.** If one route has become slower by the standstill, the timestamps are those of its return to the earlier delay ([K1004](K1004-undecidable-false-bounds.md)). Only the last rule covers that, and `StandstillIsExpectedToStayHidden*` is its expected failure.
 Nor is a standstill found in a route's first 0.5 s, on a slower route whose packets were all late, or for its last part, which is under one interval between packets.
