@@ -162,8 +162,8 @@ void DecoderModel::record_sender_report(Instant send_time, const PeerReport& rep
     if (was_outdated) finish_freeze(send_time);
     picture_time_ = std::max(picture_time_, send_time);
   }
-  // After a handover, the sender's former instance carries the video until this one has some.
-  if (!has_video || (report.is_handover && packet_count == 0)) stop_video(send_time);
+  // A new instance of the sender may have no frame yet, and after a handover its predecessor carries the video.
+  if (!has_video || packet_count == 0) stop_video(send_time);
 }
 
 void DecoderModel::record_key_frame_request(Instant now, Layer layer) {

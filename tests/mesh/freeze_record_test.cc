@@ -182,6 +182,23 @@ TEST_F(FreezeRecordTest, EarlierOfTwoPausesInAnOutageIsExpectedToCountAsAFreeze)
   report_expected_failure(excess_ms > 300, "K1180: only the last pause of video in an outage is known to the receiver");
 }
 
+// K1191.
+TEST_F(FreezeRecordTest, NewInstanceOfTheSenderThatOffersNoFrameIsNoFreeze) {
+  mesh.add_caller(mesh.issue_ticket(5, 0, {1}, {2}));
+  mesh.run_for(4s);
+  EXPECT_EQ(close_receiver().video_freeze_ms, 0);
+}
+
+TEST_F(FreezeRecordTest, NewReceiverIsExpectedToCountAFreezeWhileNoFrameIsOffered) {
+  MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 1, {2}, {1}));
+  mesh.run_for(5s);
+  mesh.close_caller(successor);
+  mesh.run_for(100ms);
+  const uint32_t freeze_ms = mesh.get_relay(2).build_load_report().ended_calls.back().counts.video_freeze_ms;
+  EXPECT_LE(freeze_ms, 5000);
+  report_expected_failure(freeze_ms > 0, "K1191: a new receiver counts a freeze while its key frame is not offered");
+}
+
 TEST(FreezeStartTest, VideoThatNeverArrivesIsAFreezeAfterTheFirstSecond) {
   RecordedVideoCall call;
   call.drops_video = true;
