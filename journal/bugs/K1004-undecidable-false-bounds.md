@@ -35,7 +35,8 @@ Of the 16 cases, nine were bugs ([K1121](K1121-wide-report-cancels-a-step.md), [
 | A route moves as much delay to its other direction as a kernel is false | The route has not changed, and a true kernel has rebooted, or NTP has corrected a standstill | `UndecidableKernelTest`, `FalseStepThatMatchesARouteChange*` |
 | The error, or what two faults leave of it, is at most 22 ms, which two kernels' bounds and the jitter hide | True clocks, and a route that has moved that much delay | `StandstillWithinTheResolution*` |
 
-Of 100,000 new cases, 148 are of these kinds, and five are [not](K1124-false-bounds-without-a-proof.md). The property test classifies each false bound by the true history, and fails on one of neither kind. That check compares only sizes, with a tolerance, so it can accept a bug in a case that has such a coincidence too.
+Of 100,000 cases from seed 11000000, 149 are of these kinds, and five are [not](K1124-false-bounds-without-a-proof.md). Without false kernels, 5 of 100,000 from seed 13000000 have a false bound, all of the first kind.
+The property test classifies each false bound by the true history, and fails on one of neither kind. That check compares only sizes, with a tolerance, so it can accept a bug in a case that has such a coincidence too.
 
 ## Breaches of `search-faults`
 

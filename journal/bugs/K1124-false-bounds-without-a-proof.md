@@ -1,6 +1,6 @@
 # K1124: false bounds of the property test that have no proof
 
-Open. **Found by** `RandomClockFaultTest.FalseKernels*`. Of 100,000 new cases from seed 11000000, 153 have a false bound. 148 are of the [two undecidable kinds](K1004-undecidable-false-bounds.md#false-kernels), and these are not.
+Open. **Found by** `RandomClockFaultTest.FalseKernels*`. Of 100,000 new cases from seed 11000000, 154 have a false bound. 149 are of the [two undecidable kinds](K1004-undecidable-false-bounds.md#false-kernels), and these are not.
 
 | Seed | False by | History |
 |---|---|---|
