@@ -218,9 +218,14 @@ def check_completeness(participant: Any, received: Delivery, call: Any) -> list[
         return problems
     if not end_times and not is_complete:
         problems.append("quality is incomplete without a lost session")
-    outages = received.list_gaps(MIN_OUTAGE_S)
+    outages = received.list_gaps(STALL_TIMEOUT_S)
     if not all(any(start - STATUS_LEAD_S <= time_s <= end for start, end in outages) for time_s in end_times):
         problems.append("a session is lost without an outage")
+    # The audio layer also carries STUN and RTCP.
+    on_time_count = participant["quality"]["layers"]["audio"]["on_time_packets"]
+    if not len(received.audio_times) - COUNT_TOLERANCE <= on_time_count <= received.payload_count + COUNT_TOLERANCE:
+        problems.append(f"the record has {on_time_count} packets on time, and the capture {len(received.audio_times)} "
+                        f"of audio in {received.payload_count}")
     spans = list_session_spans(participant)
     uncovered_count = sum(not any(start - STATUS_LEAD_S <= time_s <= end + STATUS_LEAD_S for start, end in spans)
                           for time_s in received.audio_times)

@@ -19,6 +19,8 @@ constexpr Duration kMaxDtlsBacklog = 400ms;
 constexpr Duration kMaxVoiceRtcpBacklog = 550ms;
 // Under loss, libwebrtc's bandwidth estimation pads an audio stream beyond any admitted rate.
 constexpr Duration kMaxPaddingBacklog = 500ms;
+// Without loss it sends one such packet in 2 s. That passes a larger backlog too, which RTCP can keep for good.
+constexpr Duration kMinSparsePaddingInterval = 500ms;
 // RTCP could keep the backlog above kMaxDtlsBacklog for good. In a voice call DTLS may then still use this share of the
 // time, which is about what audio of 100 packets a second leaves.
 constexpr int kReservedDtlsPercent = 8;
@@ -45,7 +47,11 @@ bool BundleClassifier::has_reserved_room(Instant now) const {
 bool BundleClassifier::is_audio(Instant now, Bytes datagram, bool admits_video) {
   if (is_rtp(datagram)) {
     const bool is_excess = audio_busy_time_ - now >= kMaxPaddingBacklog && streams_.is_only_padding(datagram);
-    return streams_.classify_packet(now, datagram) && !is_excess;
+    if (!streams_.classify_packet(now, datagram)) return false;
+    if (!is_excess) return true;
+    if (now - excess_padding_time_ < kMinSparsePaddingInterval) return false;
+    excess_padding_time_ = now;
+    return true;
   }
   const Duration max_rtcp_backlog = admits_video ? kMaxRtcpBacklog : kMaxVoiceRtcpBacklog;
   return is_stun(datagram) || audio_busy_time_ - now < (is_dtls(datagram) ? kMaxDtlsBacklog : max_rtcp_backlog);

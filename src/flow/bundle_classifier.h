@@ -31,6 +31,8 @@ class BundleClassifier {
   Instant audio_busy_time_ = kDistantPast;
   // The same for the DTLS records that have used the reserved share of a voice call.
   Instant reserve_busy_time_ = kDistantPast;
+  // Of the last padding that has passed a full backlog.
+  Instant excess_padding_time_ = kDistantPast;
 };
 
 }  // namespace wovenline

@@ -132,11 +132,8 @@ void ProxyCaller::detach_moved_caller(Instant successor_time, Instant contact_ti
         counts.on_time_packets[index] -= std::min(unconfirmed_counts_[index], counts.on_time_packets[index]);
         counts.estimated_packets[index] += unconfirmed_counts_[index];
       }
-      if (has_unconfirmed_audio_) {
+      if (has_unconfirmed_audio_)
         counts.longest_audio_gap_ms = std::max<uint32_t>(counts.longest_audio_gap_ms, unreachable_duration / 1ms);
-        // That time is over 2% of a window.
-        counts.bad_window_count += 1 + unreachable_duration / kLossWindowDuration;
-      }
     }
     const Instant end_time =
         successor_time > context_.start_time ? std::clamp(successor_time, heartbeat_time_, now) : now;

@@ -220,6 +220,18 @@ TEST_F(TurnCallerMonitorTest, CrashIsReportedAfterAHealthyTakeoverAndEndsWithThe
   EXPECT_THAT(collect_reasons(30s), ElementsAre(StatusReason::kNone));
 }
 
+// Its clients have lost nothing, but the reports are those of a crash.
+TEST_F(TurnCallerMonitorTest, TakeoverFromAnIsolatedRelayIsExpectedToBeReported) {
+  list_takeover_after_crash(StatusReason::kNone);
+  run_for(2s);
+  mesh_.get_report(1).active_calls.clear();
+  mesh_.set_running(1, true);
+  serve_client(2, 8);
+  const std::vector<StatusReason> reasons = collect_reasons(1s);
+  EXPECT_TRUE(reasons.empty() || reasons.back() == StatusReason::kNone);
+  report_expected_failure(!reasons.empty(), "K1048: the isolation of a shared relay gives a brief false no_relay");
+}
+
 TEST_F(TurnCallerMonitorTest, CrashIsNotReportedIfTheSuccessorKnowsOfTheOutage) {
   list_takeover_after_crash(StatusReason::kSendLoss);
   EXPECT_THAT(collect_reasons(10s), IsEmpty());

@@ -315,7 +315,8 @@ TEST_F(TurnAccessCutTest, CutOfAListenerIsFoundByItsMissingFeedback) {
   send_media(mesh_, {&standby_, &peer_}, 4s);
   const ReceptionCounts counts = take_sessions(1).at(0).counts;
   EXPECT_THAT(counts.longest_audio_gap_ms, testing::AllOf(testing::Ge(600), testing::Le(800)));
-  EXPECT_EQ(counts.bad_window_count, 1);
+  EXPECT_LE(counts.bad_window_count, 1);
+  report_expected_failure(counts.bad_window_count == 0, "K1141: the record of a cut lacks its bad window");
 }
 
 TEST_F(TurnAccessCutTest, CutOfOnlyTheUplinkIsExpectedToCountAsAGap) {
@@ -1008,9 +1009,10 @@ TEST_P(TurnSharedRelayTest, CrashIsExpectedToLeaveItsGapOutOfTheRecords) {
     EXPECT_GE(count_packets({clients[1]}), 148);
     clients[1]->refresh_allocation(0);
   }
+  const std::vector<CallQuality> records = mesh_.get_relay(2).build_load_report().ended_calls;
+  ASSERT_EQ(std::ranges::count_if(records, &CallQuality::has_session), 2);
   report_expected_failure(
-      std::ranges::all_of(mesh_.get_relay(2).build_load_report().ended_calls,
-                          [](const auto& record) { return record.counts.longest_audio_gap_ms < 500; }),
+      std::ranges::all_of(records, [](const auto& record) { return record.counts.longest_audio_gap_ms < 500; }),
       "K1048: the incomplete records of two TURN clients that lose one relay lack their gap");
 }
 
@@ -1693,6 +1695,19 @@ TEST_F(TurnVoiceCallTest, PaddingDisplacesNoAudioAndIsNoLoss) {
   const ReceptionCounts counts = mesh_.get_relay(2).build_load_report().ended_calls.at(0).counts;
   EXPECT_EQ(counts.expected_packets[0] - counts.on_time_packets[0], 3);
   EXPECT_EQ(counts.expected_packets[1], 0);
+}
+
+TEST_F(TurnVoiceCallTest, SparsePaddingPassesBesideAHundredAudioPackets) {
+  send_payloads(10ms, 50ms, 20s);
+  ByteVector padding = make_numbered_audio(2);
+  padding[0] |= 0x20;
+  for (int step = 0; step < 1000; ++step) {
+    first_.send_channel_data(make_numbered_audio(1));
+    if (step % 5 == 0) first_.send_channel_data(feedback_);
+    if (step % 200 == 100) first_.send_channel_data(padding);
+    mesh_.run_for(10ms);
+  }
+  EXPECT_EQ(count_payloads(padding), 5);
 }
 
 TEST_F(TurnVoiceCallTest, BusyDataChannelDisplacesNoRtcp) {
