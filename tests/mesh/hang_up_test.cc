@@ -754,6 +754,24 @@ TEST(HangUpSearchTest, PrimaryRecordsTheCloseAfterAShortOutage) {
   }
 }
 
+// K1192. The failover has dialled further paths by the time of the close.
+TEST(HangUpSearchTest, ReachesThePeerIfTheCloseIsInAShortOutage) {
+  for (Duration close_delay = 200ms; close_delay < 1600ms; close_delay += 170ms) {
+    for (Duration end_delay = 300ms; end_delay < 2s; end_delay += 190ms) {
+      MemoryMesh mesh{{{.self = {.region = "a"}}, {}, {.self = {.region = "a"}}, {}, {}, {}}};
+      MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}), {.has_tls = true});
+      const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2, 5}, {1, 3}));
+      mesh.run_for(3s);
+      mesh.block_address(caller.address, close_delay);
+      mesh.filter = [&](const MemoryMesh::Datagram& datagram) { return datagram.source != caller.address; };
+      mesh.begin_close(caller);
+      mesh.block_address(caller.address, end_delay);
+      mesh.run_for(7s);
+      EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded) << close_delay / 1ms;
+    }
+  }
+}
+
 // K1185. An instance has closed the call offline, and its successor has then lost its network too.
 class OfflineSuccessorTest : public HangUpTest {
  protected:

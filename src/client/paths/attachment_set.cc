@@ -258,7 +258,8 @@ bool AttachmentSet::is_close_search_path(const AccessPath& path) const {
 void AttachmentSet::remove_other_paths(const std::function<bool(const AccessPath&)>& matches) {
   for (size_t index = connections_.size(); index-- > 0;) {
     const AccessPath& path = connections_[index]->get_path();
-    if (path.relay != selected_->get_path().relay && matches(path)) dialler_.remove_connection(index);
+    if (path.relay != selected_->get_path().relay && matches(path))
+      removed_connections_.push_back(dialler_.remove_connection(index));
   }
 }
 

@@ -75,6 +75,8 @@ class AttachmentSet {
   CallContext& context_;
   std::list<LocalNetwork> networks_;
   OwnedConnections connections_;
+  // Those that the one search after a close has removed. The router's table still points to their paths.
+  OwnedConnections removed_connections_;
   PathDialler dialler_;
   RelayConnection* selected_ = nullptr;
   // Null if it is selected_.

@@ -58,7 +58,7 @@ bool PacketRouter::send_on_pair(const CandidatePair& pair, Packet packet, const 
                                 bool is_charged, RelayId second_egress) {
   // The plan is not updated after a close, which can still remove paths.
   const RelayConnection* found = attachments_.find_connection(pair.path_id);
-  if (found == nullptr) return false;
+  if (found == nullptr || found->get_link() == nullptr) return false;
   const RelayConnection& connection = *found;
   if (is_charged && !attachments_.charge_recovery(connection, packet.body.size())) return false;
   PacketHeader& header = packet.header;

@@ -371,10 +371,12 @@ bool PathDialler::evict_path(RelayId relay, NetworkId network_id) {
   return true;
 }
 
-void PathDialler::remove_connection(size_t index) {
+std::unique_ptr<RelayConnection> PathDialler::remove_connection(size_t index) {
   if (const AccessPath& path = connections_[index]->get_path(); path.port_index != 0)
     context_.config.close_udp_port(path.carrier.network_id, path.port_index);
+  std::unique_ptr<RelayConnection> connection = std::move(connections_[index]);
   connections_.erase(connections_.begin() + static_cast<ptrdiff_t>(index));
+  return connection;
 }
 
 bool PathDialler::check_failure(const RelayConnection& connection) {

@@ -52,8 +52,8 @@ class PathDialler {
   Instant get_update_time() const { return update_time_; }
   // Whether connection has failed for good, which starts its relay's backoff.
   bool check_failure(const RelayConnection& connection);
-  // Closes the path at index of the connections.
-  void remove_connection(size_t index);
+  // Closes the path at index of the connections, and returns it.
+  std::unique_ptr<RelayConnection> remove_connection(size_t index);
   // The first contact, which is the assigned relay's, is never evicted.
   void add_contacts(const std::vector<RelayContact>& contacts);
 

@@ -1,0 +1,12 @@
+# K1192: the search after a close crashed the application
+
+**Found by** a model-run check of a recorded mesh, on real processes, in 1 of 16 runs with [K1029's fix](K1029-hang-up-dials-one-relay-at-a-time.md), which caused it. A call was closed 0.9 s into an outage, and its process got `SIGSEGV` 1.3 s later. No release had it.
+
+**Cause.** The search freed the dials that had stopped at the close. `CandidatePairTable` is not updated after a close, so it still pointed to their paths, and chose the probes of the next hang-up from freed memory.
+The first crash of that fix had the same cause, and skipping a missing path had only hidden it.
+
+**Fix.** The removed connections live as long as the call. No packet is sent on a path without a link.
+
+**Cost.** The memory of those dials, until the close ends.
+
+**Test.** `HangUpSearchTest.ReachesThePeerIfTheCloseIsInAShortOutage`. It needs a memory checker, as in CI's `sanitize` stage: Valgrind reported the invalid read without the fix.
