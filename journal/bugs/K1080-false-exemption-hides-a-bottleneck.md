@@ -13,7 +13,7 @@ other trunks. They moved all flows there that lacked video, up to three times th
 
 **Cost.** A lane that leaves a shared bottleneck, as after a route change, stays paced for some seconds longer. That was not measured.
 
-**What remains.** That scenario has queues of 5 ms, under two datagrams. Single flows there lost up to a fifth of their audio for tens of seconds, which left 2.4% of bad windows. It was not traced.
+**What remains.** That scenario has queues of 5 ms, under two datagrams. Single flows there lost up to a fifth of their audio for tens of seconds, which left 2.4% of bad windows. `tiny_queue_of_many_lanes` is the expected failure of such a queue. Half of its bad windows were [K1201](K1201-long-batches-overflow-a-tiny-queue.md), and the rest, which 0.3.0 has too, was not traced.
 Four busier cuts of 50 s, with 75 to 104 calls, had no bad window from 10 s after the cut, and 1.5 to 2.6 moves per flow. They were run only with the fix.
 
 **Its tester** found a regression on real processes. Behind a full policer, 60% of loss on one relay's trunks gave gaps over 1 s in 4 of 12 runs: the healthy lanes had shared the policer's loss, and so were not exempted.

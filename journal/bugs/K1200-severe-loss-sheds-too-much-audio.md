@@ -23,3 +23,5 @@ The last column also had no long batches on such a link. That gained nothing by 
 **Cost.** 45 scenarios of `bench/stress/audio_overload.py` have 10.7% of bad windows in their old calls against 9.8%, together with an earlier form of K1088's fix.
 
 **Test.** `CongestionRegression.CapacityRecoversAtOnceWhenSevereLossProvesRandom` and `RegionPairControllerTest.ShedAudioLeavesNoSecondMarginAtSevereLoss`.
+
+**On real processes,** on a busy host, three runs of the first row had gaps of 0.24 to 0.32 s and 93.9 to 98.7% of their audio. Before, they had 0.35 to 1.1 s and 95.6 to 97.6%.

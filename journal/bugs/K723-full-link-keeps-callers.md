@@ -71,3 +71,25 @@ On real processes, 20 video calls had all four relays replaced twice behind a fu
 
 The lasting overload of a nearly full link came from callers that bypassed its trunk, and [is fixed](K1086-lane-backlog-makes-old-calls-late.md#two-repairs-before-it-landed).
 The crash itself still gives a gap over 1 s on 16 of 24 simulated seeds, of up to 3.7 s, and callers still do not return.
+
+## Calls that stayed shed after the overload
+
+A trace of the link and its controllers showed most of those gaps. The failover's replays and their retransmissions overload the link for 0.7 s, and the youngest calls are shed. The overload then ends.
+But shed audio returned only up to 90% of the estimate, and the audio that the link had just carried takes 85 to 93% of it. So those calls waited for a probe to raise the estimate.
+
+**Fix.** If a known bottleneck has carried all audio within 5 s and has kept 85% of its capacity, the audio returns up to 95% once the queue has drained.
+
+| Simulated | Seeds of 24 with a gap over 1 s after the crash | Bad windows of a lasting overload by a few percent, % |
+|---|---|---|
+| Before | 16 | 22; 27 after a fall of a known capacity |
+| Lanes send at most 1.05 times the capacity behind a queue | 14 | Not run |
+| Audio always returns up to 95% | 2 | 47 |
+| Once after each 5 s without shedding | 12 | 37 |
+| For 4 s after a known bottleneck has carried it | 7 | 31 after that fall |
+| **That, for 5 s, unless the capacity has fallen** | 7 | 26 after that fall, as without it on that build |
+
+On 80 other seeds, those with a gap over 1 s fell from 42 to 23 after the crash, and from 42 to 28 after a relay's loss of its trunks.
+
+**Test.** `RegionPairControllerTest.AudioThatTheLinkHasCarriedReturnsAfterATransientOverload`. **Cost.** None measured.
+
+**What remains.** In the three gaps that were traced, the overflow lowered the estimate by 10 to 35%. About one seed in 15 stays overloaded for 5 to 20 s, with and without the fix. A link whose capacity was not known before gains nothing.

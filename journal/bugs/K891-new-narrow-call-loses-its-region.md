@@ -12,4 +12,15 @@ Found by a model-run simulation of `world_mobile`, whose seed 11 had a gap of 1.
 
 **What failed.** A reduced scope of recovery for such a call left 4 of 18 seeds failing, against 5. Not tried: a new link that takes the network's earlier round trip for its base, and so sees the queue.
 
+A second attempt found that the replay and the hellos make most of the first queue. But before a link is measured, whatever spares a narrow link costs a wide one.
+
+| Until a new call's link has proven wide, 64 seeds | Seeds with a gap over 1 s | The same on wide links with 15% of loss, where only a search finds a path |
+|---|---|---|
+| As it is | 27 | 18 |
+| [Only two fast hellos to each standby](../../experiments/slow_hellos_of_new_calls.patch) | 18 | 15 |
+| And no replay before the peer is heard | 9 | 25 |
+
+Without any replay in the first 1.2 s, and with a reduced scope, 2 of 48 seeds failed against 19. Each of those two cost calls on wide links 3 to 4 points of their audio in such a search.
+The first change showed no cost. It was not kept, because it changes the dials of every call and was not run against the regression scenarios.
+
 **Test.** That scenario is expected to fail.

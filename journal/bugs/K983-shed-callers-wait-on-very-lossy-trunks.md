@@ -25,3 +25,5 @@ A threshold of 40% took the bad windows of a link with 45% of shared loss from 1
 **What remains.** On 32 other seeds, 12 have a gap over 1 s, of up to 2.5 s. 0.3.0 has 16, of up to 6.8 s. With 70% of loss on trunks of 1.5 Mbit/s, the longest gap is 3.5 s against 11 s.
 
 **Test.** `CongestionRegression.CallersBypassTrunksThatShedAudioAtSevereLoss`. `callers_wait_on_very_lossy_full_trunks` is the expected failure, whose bound fell from 13 to 3.2 s.
+
+**On real processes,** on a busy host, three runs of the original case had gaps of 0.45 to 0.58 s, against 3.5 to 9.5 s before.

@@ -56,5 +56,23 @@ TEST_F(RegionPairControllerTest, ShedAudioLeavesNoSecondMarginAtSevereLoss) {
   EXPECT_NEAR(media_cost / get_allocation().capacity, 0.9, 0.05);
 }
 
+// K723. The audio takes more of the capacity than a restoration admits, and less than the link has carried.
+TEST_F(RegionPairControllerTest, AudioThatTheLinkHasCarriedReturnsAfterATransientOverload) {
+  constexpr DataRate kAudioRate = kCapacity * 0.93;
+  run_for(5s, kAudioRate, 0);
+  run_for(700ms, kAudioRate * 1.5, 0);
+  ASSERT_LT(get_admitted_share(), 1);
+  run_for(200ms, kAudioRate, 0);
+  EXPECT_EQ(get_admitted_share(), 1);
+}
+
+TEST_F(RegionPairControllerTest, AudioReturnsWithAMarginAfterALastingOverload) {
+  constexpr DataRate kAudioRate = kCapacity * 0.93;
+  run_for(5s, kAudioRate, 0);
+  run_for(6s, kAudioRate * 1.5, 0);
+  run_for(200ms, kAudioRate, 0);
+  EXPECT_LT(get_admitted_share(), 1);
+}
+
 }  // namespace
 }  // namespace wovenline

@@ -101,6 +101,18 @@ events = [{ at_s = 1, action = "set_link", between = ["a", "b"], loss_percent = 
   EXPECT_LE(long_gap_count, 3);
 }
 
+// K1201. With batches of full datagrams, over 80% of the windows are bad. The others are K1080.
+TEST(CongestionRegression, AudioIsNotBatchedIntoATinyQueue) {
+  constexpr int kSeedCount = 4;
+  double bad_window_percent = 0;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    const Scenario scenario =
+        load_scenario(WOVENLINE_SOURCE_DIR "/tests/known_issues/scenarios/tiny_queue_of_many_lanes.toml", seed);
+    bad_window_percent += Simulation(scenario, 1).finish_run()["audio"]["bad_window_percent"].get<double>();
+  }
+  EXPECT_LE(bad_window_percent / kSeedCount, 65);
+}
+
 // K108. In the order of their arrival, the old calls' packets wait behind the excess, and 0.8% are missed.
 TEST(CongestionRegression, OldestCallsPrecedeTheExcessAudioBehindAQueue) {
   const std::string text = R"(duration_s = 12.6

@@ -17,6 +17,13 @@ constexpr double kAudioRestoreUtilization = 0.9;
 // One rank can hold many calls. It is restored without that margin if the audio and its overhead would otherwise take
 // less than this.
 constexpr double kMinAudioUtilization = 0.75;
+// A known bottleneck has carried all audio once it has shed none and had no deficit for this long.
+constexpr Duration kMinCarriedDuration = 3s;
+// For this long afterwards, shed audio returns up to kAudioShedUtilization, if the capacity has kept this share and the
+// audio's delay is below this.
+constexpr Duration kCarriedAudioMemory = 5s;
+constexpr double kMinCarriedCapacityShare = 0.85;
+constexpr Duration kMaxDrainedDelay = 30ms;
 // Until excess audio is shed, the oldest calls up to this share go first. The rest is for their retransmissions.
 constexpr double kUndeferredAudioUtilization = 0.8;
 // The few callers of a narrower link bypass it, and one that it kept whole would try to return.
@@ -94,6 +101,8 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
                              {get_admitted_audio_rate(load), media_cost, load.round_trip_time, follows_outage(now)});
   if (estimator_.needs_reports()) evidence_time_ = now;
 
+  track_carried_audio(now);
+
   allocation_ = {.send_rate = estimator_.get_send_rate(),
                  .capacity = estimator_.get_capacity(),
                  .priority_limit = choose_priority_limit(now, load),
@@ -128,6 +137,22 @@ const TrunkAllocation& RegionPairController::update_allocation(Instant now) {
 bool RegionPairController::follows_outage(Instant now) const {
   return now - outage_time_ < kOutageRecoveryTime && estimator_.get_queue_delay() < kMaxOutageQueueDelay &&
          allocation_.priority_limit >= kOriginalAudioLimit;
+}
+
+void RegionPairController::track_carried_audio(Instant now) {
+  const bool carries_all_audio = allocation_.has_capacity() && allocation_.priority_limit >= kOriginalAudioLimit;
+  carried_start_time_ = carries_all_audio ? std::min(carried_start_time_, now) : kNever;
+  if (!carries_all_audio || now - std::max(carried_start_time_, deficit_time_) < kMinCarriedDuration) return;
+  carried_time_ = now;
+  carried_capacity_ = allocation_.capacity;
+}
+
+// The recovery from a fault overloads a nearly full link for a moment. The margin of a restoration would then keep
+// calls shed that the link has just carried.
+bool RegionPairController::has_transient_overload_ended(Instant now, const PoolLoad& load) const {
+  return now - carried_time_ < kCarriedAudioMemory &&
+         estimator_.get_capacity() > carried_capacity_ * kMinCarriedCapacityShare &&
+         get_audio_delay(load) < kMaxDrainedDelay;
 }
 
 bool RegionPairController::has_call_burst(const PoolLoad& load) const {
@@ -207,8 +232,13 @@ Priority RegionPairController::choose_priority_limit(Instant now, const PoolLoad
       load.offered.get_rate_below(find_limit(kVideoRestoreUtilization, kAudioRestoreUtilization));
   const bool is_underused =
       limit < kOriginalAudioLimit && restored_rate + load.overhead < capacity * (kMinAudioUtilization * media_share);
-  const Priority restored_limit = std::min(
-      find_limit(kVideoRestoreUtilization, is_underused ? kAudioShedUtilization : kAudioRestoreUtilization), max_limit);
+  const bool fits_again =
+      limit < kOriginalAudioLimit && has_transient_overload_ended(now, load) &&
+      load.offered.get_rate_below(kOriginalAudioLimit) < capacity * (kAudioShedUtilization * audio_share);
+  const Priority restored_limit =
+      std::min(find_limit(kVideoRestoreUtilization,
+                          is_underused || fits_again ? kAudioShedUtilization : kAudioRestoreUtilization),
+               max_limit);
   if (const Priority shed_limit = std::max(find_limit(kVideoShedUtilization, kAudioShedUtilization), min_limit);
       shed_limit < limit) {
     shed_time_ = now;

@@ -20,6 +20,8 @@ class RegionPairController {
     return load.offered.get_rate_below(std::min(allocation_.priority_limit, kOriginalAudioLimit));
   }
   bool follows_outage(Instant now) const;
+  void track_carried_audio(Instant now);
+  bool has_transient_overload_ended(Instant now, const PoolLoad& load) const;
   bool has_call_burst(const PoolLoad& load) const;
   // In the bottleneck's queue and in the lanes' backlogs.
   Duration get_audio_delay(const PoolLoad& load) const;
@@ -38,6 +40,11 @@ class RegionPairController {
   Instant deficit_time_ = kDistantPast;
   Instant deficit_start_time_ = kNever;
   Instant pacing_start_time_ = kNever;
+  // Since when a known bottleneck has shed no audio.
+  Instant carried_start_time_ = kNever;
+  // When it had last carried all audio for kMinCarriedDuration, and its capacity then.
+  Instant carried_time_ = kDistantPast;
+  DataRate carried_capacity_;
 };
 
 }  // namespace wovenline

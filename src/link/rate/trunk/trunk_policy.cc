@@ -352,8 +352,8 @@ void TrunkPolicy::decide_pacing(const LinkSummary& summary, RateDecision& decisi
   if (exceeds_audio_share(kMinBatchedAudioShare) && !repair_.uses_audio_parity()) {
     decision.batch_delay =
         std::max(decision.batch_delay, allocation_.is_policed ? kPolicedBatchDelay : kLimitedBatchDelay);
-    // The controller counts only the headers of full datagrams.
-    if (is_filled_by_audio()) {
+    // The controller counts only the headers of full datagrams. A policer or a tiny queue drops more of those.
+    if (is_filled_by_audio() && !allocation_.is_policed) {
       const Duration fill_time = get_audio_fill_time(decision.max_datagram_size);
       decision.batch_delay = std::max(decision.batch_delay, std::min(fill_time * 4 / 5, kMaxFilledBatchDelay));
     }
