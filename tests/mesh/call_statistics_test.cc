@@ -487,6 +487,19 @@ TEST_F(PausingSenderTest, EachWindowIsBadIfDtxFirstStartsInAnOutage) {
   EXPECT_EQ(count_bad_windows(), 7);
 }
 
+// The windows start at 1 s. The one that ends at 11 s loses its last packets, which is revealed in the next.
+TEST_F(PausingSenderTest, LossOfDtxPacketsAtTheEndOfAWindowIsExpectedToBeMissed) {
+  mesh.run_for(3s);
+  send_audio(3600ms, 400ms);
+  set_offline(true);
+  send_audio(1200ms, 400ms);
+  mesh.run_for(400ms);
+  const uint32_t bad_window_count = count_bad_windows();
+  ASSERT_LT(call.second.deliveries[0].size() + 1, call.first.offered_counts[0]);
+  EXPECT_LE(bad_window_count, 1);
+  report_expected_failure(bad_window_count == 0, "K1194: a window with few packets can lose some without being bad");
+}
+
 TEST_F(PausingSenderTest, FirstPauseInALaterOutageMakesNoWindowOfASuspensionBad) {
   send_audio(4s, 20ms);
   set_offline(true);

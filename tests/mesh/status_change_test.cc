@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "mesh/memory_mesh.h"
+#include "support/expected_failure.h"
 
 namespace wovenline {
 namespace {
@@ -66,6 +67,29 @@ TEST(ReplacedInstanceStatusTest, ReturnFromAnOutageDegradesNobody) {
     for (const CallerStatusChange& change : mesh.get_relay(relay).build_load_report().status_changes)
       EXPECT_EQ(change.reason, StatusReason::kNone) << relay;
   }
+}
+
+TEST(ReplacedInstanceStatusTest, ReturnFromASuspensionIsExpectedToDegradeTheParticipant) {
+  MemoryMesh mesh{std::vector<RelayConfig>(3)};
+  const auto [caller, peer] = mesh.add_call(5);
+  mesh.run_for(3s);
+  std::unique_ptr<Client> suspended_client = std::move(caller.client);
+  const MemoryMesh::Caller& successor = mesh.add_caller(mesh.issue_ticket(5, 0, {3}, {2}));
+  // The two instances have no relay in common.
+  mesh.filter = [&, address = caller.address](const MemoryMesh::Datagram& datagram) {
+    const bool is_to_first_relay = datagram.destination == mesh.get_address(1);
+    return datagram.source == address ? is_to_first_relay : datagram.source != successor.address || !is_to_first_relay;
+  };
+  mesh.run_for(8s);
+  mesh.get_relay(1).build_load_report();
+  caller.client = std::move(suspended_client);
+  mesh.run_for(8s);
+  ASSERT_EQ(caller.client->get_status_reason(), StatusReason::kReplaced);
+  ASSERT_EQ(successor.client->get_status(), CallStatus::kConnected);
+  const std::vector<CallerStatusChange> changes = mesh.get_relay(1).build_load_report().status_changes;
+  EXPECT_LE(changes.size(), 3);
+  report_expected_failure(!changes.empty() && changes.back().reason != StatusReason::kNone,
+                          "K1193: a replaced instance that resumes at another relay leaves its participant degraded");
 }
 
 TEST_F(StatusChangeTest, CloseEndsADegradation) {
