@@ -27,3 +27,11 @@ These are real processes on five shared cores of a busy host. Successive runs ha
 | webrtcbin | 89,507 | 0 | 254 | 4 of 2.2 to 2.4 s | 322 and 323 | Incomplete; 183 and 183 |
 
 Chromium had no `degraded` event, and 56 repeated checks. Each gap of the others had an event, which ended. Chromium's five missed packets were not traced; its audio layer also carries STUN and RTCP.
+
+## Is the incomplete `quality` true?
+
+Yes. In a later run, Firefox's had 357 of 486 lost packets, aiortc's 128 of 319 and webrtcbin's 182 of 319. The rest fell between the stop of the client's own relay and its reconnection, when no relay served it.
+Only an estimate could fill that time, and none was built: a new connection has new sequence numbers, and the stopped relay has no successor yet to which it could pass the old ones.
+
+For drains, the check now requires a lost session for each incomplete `quality`, an outage of 1.5 s for each lost session, and a complete record. No audio may arrive outside the sessions, and the packets on time must lie between the capture's audio and all its payloads.
+That last check first failed for webrtcbin by up to 31 packets, because the capture took libnice's keepalives for those of the relays. They now count as payloads, and the same capture passes all checks.

@@ -129,7 +129,8 @@ def check_delivery(sender: Traffic, receiver: Traffic, audio_payload_type: int) 
     delivery, counts = Delivery(), Counter[bytes]()
     for time_s, payload in receiver.received:
         # The relays' own keepalives and probes.
-        if is_stun(payload) and (payload[:2] == BINDING_INDICATION or payload[8:20] == PROBE_ID):
+        is_keepalive = payload[:2] == BINDING_INDICATION and payload not in send_times
+        if is_stun(payload) and (is_keepalive or payload[8:20] == PROBE_ID):
             continue
         delivery.payload_count += 1
         counts[payload] += 1
