@@ -25,3 +25,5 @@ that was not traced. And receipts do not name transit relays: 2 of 216 records o
 
 **What remains.** After a trunk's cut, a route that had delivered for up to 600 ms at the close was missing (the expected failure `RecordedRouteTest.BrieflyUsedRoute*`). Listing a route at its first heartbeat, if a probe since the previous one was answered,
 closed that and passed the other tests. But that probe and the heartbeat's receipt can both precede the route's use, so a record could again name a route that delivered nothing. It was not kept.
+
+One real run of that check still had a false route: a session of 0.15 s, after a region's crash within 0.1 s of the peer's close. It was not traced, and has no test.
