@@ -26,3 +26,5 @@ drains more slowly. Gains are summed for each route, so duplicates do not count 
 
 **What remains.** If one route has become slower by the standstill, the timestamps are those of its return to the earlier delay ([K1004](K1004-undecidable-false-bounds.md)). Only the last rule covers that, and `StandstillIsExpectedToStayHidden*` is its expected failure.
 Nor is a standstill found in a route's first 0.5 s, on a slower route whose packets were all late, or for its last part, which is under one interval between packets.
+
+The sanitizers found a signed overflow in this fix: a new route's time since its last packet was counted from the distant past. It now starts at the route's first packet, which changes no result.

@@ -34,7 +34,7 @@ void ArrivalGain::add_arrival(Instant now, const Route& route, Duration arrival_
 ArrivalGain::RouteState& ArrivalGain::select_route(Instant now, const Route& route) {
   auto* state = std::ranges::find(routes_, route, &RouteState::route);
   if (state == routes_.end()) state = std::ranges::min_element(routes_, {}, &RouteState::last_time);
-  if (state->route != route || now - state->last_time >= kExchangeLifetime) *state = {route, now};
+  if (state->route != route || now - state->last_time >= kExchangeLifetime) *state = {route, now, now};
   return *state;
 }
 
