@@ -10,3 +10,5 @@ The first crash of that fix had the same cause, and skipping a missing path had 
 **Cost.** The memory of those dials, until the close ends.
 
 **Test.** `HangUpSearchTest.ReachesThePeerIfTheCloseIsInAShortOutage`. It needs a memory checker, as in CI's `sanitize` stage: Valgrind reported the invalid read without the fix.
+
+**The same mistake elsewhere.** A model's review found that a dial after a close could evict a path, if all 32 are in use. A closed call now evicts none, and sends its hang-up on those it has. That case was not reproduced, and has no test.

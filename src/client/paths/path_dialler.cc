@@ -347,6 +347,8 @@ void PathDialler::require_carrier(const RelayRow& relay, LocalNetwork& network, 
 
 // Networks get equal shares of the set, and within a share each relay gets one path before any gets a second.
 bool PathDialler::evict_path(RelayId relay, NetworkId network_id) {
+  // After a close, the router's table is not updated, and still points to the paths.
+  if (context_.has_ended) return false;
   const auto count_paths = [this](NetworkId id, std::optional<RelayId> relay_id = std::nullopt) {
     return std::ranges::count_if(connections_, [&](const auto& connection) {
       const AccessPath& path = connection->get_path();
