@@ -1,7 +1,7 @@
 # Design decisions
 
 Each entry has the problem, the options with their figures, and what failed. Older entries describe designs that newer ones replaced.
-Single bugs are in [bugs/](bugs/). A hash that is not in the history names a draft of release 0.3.0; the series from a8dfa972 to 72c126b7 holds the sum of those drafts.
+Single bugs are in [bugs/](bugs/README.md), with one table of all since 0.3.0. A hash that is not in the history names a draft of release 0.3.0; the series from a8dfa972 to 72c126b7 holds the sum of those drafts.
 
 ## Wire and keys
 
@@ -152,7 +152,7 @@ Single bugs are in [bugs/](bugs/). A hash that is not in the history names a dra
 - [Fuzzing behind the authentication, and what CI checks](fuzzing-and-ci.md)
 - [Independent checks of the promises](independent-check.md)
 - [Faults against the last changes of 0.3.0](faults-against-the-last-changes.md)
-- [Checks of the fixes K702 to K869](checks-after-0.3.0.md)
+- [Checks and costs of the fixes since 0.3.0](checks-after-0.3.0.md)
 - [Trial as a new user](new-user-trial.md)
 - [Measurements for release 0.3.0](results-of-0.3.md)
 - [Measurements for release 0.2.0](release-measurements.md)

@@ -104,3 +104,38 @@ Tests that came with a fix became expected failures where that fix was undone: f
 
 The independent check's short form failed now and then on `node_health`, once in CI. Since K756, `status` reports that scenario's lossy link for good, so the wait for a healthy mesh always ran out, and its last sample decided.
 The control nodes talk over that link too, and one sample can catch a real timeout. The wait now ends at the first sample without other problems, as on 0.3.0. That probably explains the earlier failure above as well.
+
+# Checks of release 0.3.1
+
+[One table](bugs/README.md) has the result for every bug.
+
+## What the fixes cost together
+
+Real processes, in three alternating runs of 219f7c06 and fae45f1f on an otherwise idle 32-core EPYC VM, as median and range. Later commits changed trunks under overload, TURN's counts and the SDK's close.
+
+| Measure | 219f7c06 | fae45f1f |
+|---|---|---|
+| CPU per video caller-second, µs (`measure_load.py build --callers 2000 --workers 8 --seconds 6`) | 2,536 (2,506 to 2,676) | 2,678 (2,540 to 2,787) |
+| Sent bytes per caller-second in that run | 436,179 (435,121 to 436,530) | 435,188 (435,107 to 435,894) |
+| TURN calls per core (`bench/forwarding/compare.py`, 235 calls, 8 s) | 205 (185 to 206) | 179 (170 to 210) |
+| Their ratio to coturn with 150 calls | 2.06 (1.96 to 2.15) | 1.93 (1.88 to 2.00) |
+| Admissions a second, of 55,000 offered (`bench/admission/run.sh build --nodes 3 --sustained_seconds 4 --event_seconds 0`) | 54,914 (53,286 to 54,925) | 47,200 (45,713 to 49,680) |
+| Their p99 at 8,000 a second, ms | 14.2 (12.0 to 24.9) | 15.7 (15.5 to 17.6) |
+| Bad windows of `world_mobile`, %, simulated at 9055703a on seeds 8741 to 8743 | 0.03, 0.04, 0.03 | 0.05, 0.02, 0.04 |
+
+The new build's runs waited 21 to 85 s for their virtual CPUs, and the old one's 7 to 23 s, so the differences may be overstated. An earlier comparison with 5090523a also had 6% more CPU for a video caller.
+
+## Upgrades
+
+`RollingUpgradeTest` failed at 5090523a, and had passed before only because the leader was not the first node ([K1164](bugs/K1164-upgrade-of-the-leader-loses-records.md)). It passes with the leader second or last.
+`tests/upgrade/upgrade_test.py` passed from cb43185, and also from a build of ec7ab6e, so their data directories open. The ledger of bedd0f7 has `ReleasedLedgerTest`.
+
+## Original cases
+
+At 5090523a, on a saturated host, 195 of the 212 cases of K1 to K274 passed, and 8 could not be measured. Those of K103, K105 to K108 and K138 are open. K130's failure was a regression ([K985](bugs/K985-other-ports-hide-a-blocked-relay.md)).
+K266 had 78% of one video layer, against 80%.
+
+## Changed tests
+
+A model that wrote none of the changes read them from 2b5d1743 to 7ef5706b, and found four weaker. Three have their limits back. The fourth is the upgrade with the leader first, which is K1164's expected failure.
+A second one read them up to 9055703a, and found one weaker: an assertion that came with a part of K1141's fix became an expected failure when that part was undone.

@@ -17,3 +17,5 @@ The run of 37,439 waited for its virtual CPUs twelve times as long as the next w
 **Test.** None: the change has no effect but time, and CI has no timed tests. The benchmark shows it.
 
 **What remains, as the cost of the round's fixes.** About 7% of the burst's rate, so one run of three missed 50,000. `HeldCalls` had 6% of the samples, and was not profiled again.
+
+The [last measurement](../checks-after-0.3.0.md#what-the-fixes-cost-together), after further fixes of the control nodes, had 14%, and all three runs under 50,000. That rise was not traced.
