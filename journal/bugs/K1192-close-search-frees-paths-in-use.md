@@ -11,4 +11,8 @@ The first crash of that fix had the same cause, and skipping a missing path had 
 
 **Test.** `HangUpSearchTest.ReachesThePeerIfTheCloseIsInAShortOutage`. It needs a memory checker, as in CI's `sanitize` stage: Valgrind reported the invalid read without the fix.
 
-**The same mistake elsewhere.** A model's review found that a dial after a close could evict a path, if all 32 are in use. A closed call now evicts none, and sends its hang-up on those it has. That case was not reproduced, and has no test.
+**The same mistake elsewhere.** A model's review and a model-run test of the fix both found that a dial after a close could evict a path, if all 32 are in use. That case precedes K1029's fix, and 0.3.0 does not have it.
+With an allocator that unmaps freed blocks, 12 of 12 applications crashed that added a network 1 s into a cut and then closed. With the usual one, none of 24 did.
+
+A closed call now evicts no path, and sends its hang-up on those that it has. The tester's 52 runs then had no crash, and every peer got `call_ended`.
+Valgrind reports the invalid read in `HangUpSearchTest.ReachesThePeerIfANetworkIsAdded*` without that.

@@ -772,6 +772,30 @@ TEST(HangUpSearchTest, ReachesThePeerIfTheCloseIsInAShortOutage) {
   }
 }
 
+// K1192. The search has taken all paths, so a dial on the added network would have to evict one.
+TEST(HangUpSearchTest, ReachesThePeerIfANetworkIsAddedJustBeforeTheCloseInAnOutage) {
+  std::vector<RelayConfig> configs(12);
+  for (size_t index = 0; index < configs.size(); ++index) configs[index].self.region = std::to_string(index);
+  for (Duration close_delay = 600ms; close_delay < 2s; close_delay += 400ms) {
+    MemoryMesh mesh(configs);
+    MemoryMesh::Caller& caller = mesh.add_caller(mesh.issue_ticket(5, 0, {1, 3, 4}, {2}), {.has_tls = true});
+    const MemoryMesh::Caller& peer = mesh.add_caller(mesh.issue_ticket(5, 1, {2, 5}, {1, 3}));
+    for (NetworkId id = 1; id < 5; ++id) caller.client->set_network(id, {});
+    mesh.run_for(3s);
+    bool is_offline = true;
+    mesh.filter = [&](const MemoryMesh::Datagram& datagram) {
+      return !is_offline || datagram.source.ip != caller.address.ip || datagram.source == peer.address;
+    };
+    mesh.run_for(close_delay);
+    caller.client->set_network(5, {});
+    mesh.begin_close(caller);
+    mesh.run_for(1500ms);
+    is_offline = false;
+    mesh.run_for(7s);
+    EXPECT_EQ(peer.client->get_status_reason(), StatusReason::kCallEnded) << close_delay / 1ms;
+  }
+}
+
 // K1185. An instance has closed the call offline, and its successor has then lost its network too.
 class OfflineSuccessorTest : public HangUpTest {
  protected:
